@@ -5,8 +5,10 @@ use std::{fmt::Debug, fs, path::Path, str::FromStr, time::Duration};
 use sha2::{Digest, Sha256};
 use superblock_chain::Hash;
 use superblock_checker::{Evidence, check_history};
-use superblock_client::{import_chain, sync::StoredChain};
+use superblock_client::import_chain;
+use superblock_client_core::sync::StoredChain;
 use superblock_harness::scenario::Scenario;
+use superblock_net::StoredFile;
 use superblock_wire::{
     KeyPair, KeyRotation, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList, TextFile,
 };

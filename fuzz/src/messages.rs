@@ -4,6 +4,7 @@ use std::{fmt::Debug, sync::LazyLock, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
 use superblock_chain::Hash;
+use superblock_net::transport::{ByteCounter, accept, connect};
 use superblock_node::peer::{protocol::Message, respond_from_chain};
 use superblock_wire::{
     KeyPair, Request, Response, StreamResponder, TipSource,
@@ -11,7 +12,6 @@ use superblock_wire::{
         AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_DATAGRAM_SIZE,
     },
     decode, encode,
-    transport::{ByteCounter, accept, connect},
 };
 use tokio::{io, runtime::Runtime};
 

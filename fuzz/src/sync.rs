@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_client::sync::{
+use superblock_client_core::sync::{
     Action, Candidate, ConnectionId, Input, StateMachine, StoredChain, SyncMachine, SyncOptions, Transport,
 };
 use superblock_wire::{KeyPair, StreamResponder, datagram::DatagramResponder};
@@ -125,7 +125,7 @@ pub fn check_sync(bytes: &[u8]) {
             {
                 Input::Disconnect {
                     connection,
-                    failure: superblock_client::sync::ConnectionFailure::Reset,
+                    failure: superblock_client_core::sync::ConnectionFailure::Reset,
                     cause: String::new(),
                 }
             }

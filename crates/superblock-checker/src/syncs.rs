@@ -6,7 +6,7 @@ use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Context, ensure};
 use superblock_chain::{BlockReference, Hash};
-use superblock_client::sync::PeerOutcome;
+use superblock_client_core::sync::PeerOutcome;
 
 use super::{
     Evidence, LighterAdoption,

@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use superblock_wire::{KeyPair, NetworkFile, SignedPeerList, TextFile};
+use superblock_net::{StoredFile, read_text_file};
+use superblock_wire::{KeyPair, NetworkFile, SignedPeerList};
 
 const SVG_PREFIX: &[u8] = b"<svg";
 
@@ -15,7 +16,7 @@ const SVG_PREFIX: &[u8] = b"<svg";
 /// contents may be damaged.
 pub fn check_output_path(flag: &str, path: &Path) -> anyhow::Result<()> {
     // A read would consume the contents of a pipe.
-    let Some(Ok(file)) = path.is_file().then(|| TextFile::read(path)) else { return Ok(()) };
+    let Some(Ok(file)) = path.is_file().then(|| read_text_file(path)) else { return Ok(()) };
     let kind = if KeyPair::load(path).is_ok() {
         "key file"
     } else if NetworkFile::parse(&file).is_ok() {

@@ -3,10 +3,11 @@
 use std::{cell::LazyCell, collections::HashMap, fs, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, ensure};
+use superblock_net::{StoredFile, read_bounded_file, read_text_file};
 use superblock_node::AdoptListError;
 use superblock_wire::{
     KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList,
-    SigningKey, TextFile, count_peers, parse_keys, read_bounded_file,
+    SigningKey, count_peers, parse_keys,
 };
 
 /// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
@@ -73,7 +74,7 @@ fn read_nearby_public_key(path: &Path) -> Option<PublicKey> {
         .ok()
         .filter(|metadata| metadata.is_file() && KEY_FILE_BYTES.contains(&metadata.len()))?;
     if path.extension().is_some_and(|extension| extension == "pub") {
-        parse_keys(TextFile::read(path).ok()?.get_trimmed_text()).ok().map(|(key, _)| key)
+        parse_keys(read_text_file(path).ok()?.get_trimmed_text()).ok().map(|(key, _)| key)
     } else {
         KeyPair::load(path).ok().map(|key_pair| key_pair.public_key())
     }

@@ -12,16 +12,12 @@ use rand::{
     SeedableRng, TryRngCore,
     rngs::{OsRng, StdRng},
 };
-use superblock_wire::{
-    PeerAddress,
-    dial::{Resolver, get_exhaustive_resolver},
-};
+use superblock_client_core::sync::Transport;
+use superblock_net::dial::{Resolver, get_exhaustive_resolver};
+use superblock_wire::PeerAddress;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{
-    io::{DatagramSocket, UdpSockets},
-    sync::Transport,
-};
+use crate::io::{DatagramSocket, UdpSockets};
 
 /// Asks the operating system each time. A generator that the process keeps would give the children of
 /// a fork the same nonces and audit samples.

@@ -22,14 +22,9 @@ mod environment;
 mod error;
 #[doc(hidden)]
 pub mod io;
-mod peers;
 mod process_local;
-mod query;
 mod report;
-mod requests;
 mod state;
-#[doc(hidden)]
-pub mod sync;
 
 pub use client::{Client, ClientOptions, Follower, ProgressListener, Watchlist, compute_transaction_id};
 pub use environment::{Clock, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock};
@@ -45,5 +40,6 @@ pub use report::{
 #[doc(hidden)]
 pub use state::import_chain;
 pub use superblock_chain::{BlockReference, Hash};
-pub use superblock_wire::{NetworkFile, PeerAddress, SendRefusal, dial::Resolver};
-pub use sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason};
+pub use superblock_client_core::sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason};
+pub use superblock_net::{StoredFile, dial::Resolver};
+pub use superblock_wire::{NetworkFile, PeerAddress, SendRefusal};

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail};
 use clap::Parser;
 use quinn_udp::{Transmit, UdpSocketState};
 use superblock_harness::devnet::{Devnet, DevnetNode, DevnetOptions};
+use superblock_net::StoredFile;
 use superblock_testkit::{generator::HistoryOptions, interrupt::Interrupt};
 use superblock_wire::{
     Host, KeyPair, NetworkFile, PeerAddress,

@@ -13,7 +13,8 @@ use arc_swap::ArcSwap;
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use superblock_chain::{BlockReference, Hash, ReadError, Transaction};
-use superblock_wire::{PeerAddress, PublicKey, transport::Connection};
+use superblock_net::transport::Connection;
+use superblock_wire::{PeerAddress, PublicKey};
 use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{

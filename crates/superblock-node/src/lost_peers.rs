@@ -131,7 +131,7 @@ impl LostPeers {
 
 #[cfg(test)]
 mod tests {
-    use superblock_wire::transport::TransportError;
+    use superblock_net::transport::TransportError;
 
     use super::*;
 

@@ -4,7 +4,7 @@
 use serde::Serialize;
 use superblock_chain::BlockReference;
 use superblock_checker::adoption::{Adoption, AskedPeer, ROUND_TIMEOUT, ReceivedClaim};
-use superblock_client::sync::{PeerFault, PeerOutcome};
+use superblock_client_core::sync::{PeerFault, PeerOutcome};
 
 use super::{DeliveredClaim, HonestFaultKind, PeerRole, SyncPlan, SyncRecord, plan::RETRY_INTERVAL};
 

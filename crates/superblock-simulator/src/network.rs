@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, iter, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use superblock_client::sync::{
+use superblock_client_core::sync::{
     self, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, SyncMachine,
 };
 use superblock_testkit::adversary::Action;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rand::Rng;
-use superblock_client::sync::Candidate;
+use superblock_client_core::sync::Candidate;
 use superblock_testkit::adversary::{Action, Adversary, RelayFault, Session};
 use superblock_wire::{KeyPair, Request};
 

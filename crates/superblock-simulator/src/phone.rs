@@ -7,7 +7,7 @@ use std::{
 
 use rand::Rng;
 use strum::VariantArray;
-use superblock_client::sync::{Candidate, PeerMemory, draw_peers};
+use superblock_client_core::sync::{Candidate, PeerMemory, draw_peers};
 use superblock_testkit::chains::HISTORY_END_TIME;
 use superblock_wire::PeerAddress;
 

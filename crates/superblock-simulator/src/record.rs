@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_chain::BlockReference;
-use superblock_client::sync::SyncOutcome;
+use superblock_client_core::sync::SyncOutcome;
 use superblock_wire::{Claim, ClaimDetails, Request, datagram::DatagramRequest};
 
 /// An authentic claim that the network delivered to the client.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use superblock_checker::adoption::{CLAIM_WINDOW, ROUND_TIMEOUT, Support};
-use superblock_client::sync::{Transport, UndecidedReason};
+use superblock_client_core::sync::{Transport, UndecidedReason};
 
 use super::{
     Classification, HonestFaultKind, MachinePlan, PeerRecord, SyncPlan, SyncRecord, known_chains::KnownChain,

@@ -7,7 +7,7 @@ use std::{
 
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-use superblock_client::sync::Endpoint;
+use superblock_client_core::sync::Endpoint;
 use superblock_testkit::adversary::Action;
 use superblock_wire::{
     Request, Response,

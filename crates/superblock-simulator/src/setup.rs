@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use rand::Rng;
 use superblock_chain::Consensus;
-use superblock_client::sync::{Candidate, Endpoint, StoredChain, SyncMachine, SyncOptions};
+use superblock_client_core::sync::{Candidate, Endpoint, StoredChain, SyncMachine, SyncOptions};
 use superblock_proof::Prover;
 use superblock_wire::{
     Claim, ClaimDetails,

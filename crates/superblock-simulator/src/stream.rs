@@ -6,7 +6,7 @@ use rand::Rng;
 use superblock_testkit::adversary::Action;
 use superblock_wire::{
     Request,
-    transport::{HANDSHAKE_OVERHEAD, MESSAGE_OVERHEAD},
+    noise::{HANDSHAKE_OVERHEAD, MESSAGE_OVERHEAD},
 };
 
 use super::{FOREVER, PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetup};

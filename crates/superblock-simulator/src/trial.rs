@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use clap::ValueEnum;
 use rand::{Rng, seq::IndexedRandom};
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, DatagramFault, Strategy, build_suppression_filter},

@@ -4,7 +4,7 @@ use std::{mem, time::Duration};
 
 use rand::{Rng, seq::SliceRandom};
 use strum::VariantArray;
-use superblock_client::sync::Transport;
+use superblock_client_core::sync::Transport;
 use superblock_testkit::{adversary::RelayFault, chains::build_stored_chain};
 
 use super::{

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use superblock_chain::{ChainView, MemoryChain, Transaction, Work};
-use superblock_client::sync::StoredChain;
+use superblock_client_core::sync::StoredChain;
 use superblock_proof::Prover;
 
 use crate::{

@@ -1,6 +1,6 @@
 //! A node's keys: X25519 is its identity, and Ed25519 signs its claims.
 
-use std::{fmt, io, path::Path, str::FromStr, sync::Arc};
+use std::{fmt, str::FromStr, sync::Arc};
 
 use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::{Signature, VerifyingKey};
@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
 
-use crate::{FileAccess, FileError, TextFile, atomic_file::create_atomically};
+use crate::{FileError, TextFile};
 
 /// A node's identity. Text formats use hexadecimal; binary formats use the 32 bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,7 +113,7 @@ struct Secrets {
 pub struct KeyPair {
     secrets: Arc<Secrets>,
     public_key: PublicKey,
-    pub(crate) imported_key: Arc<crate::transport::ImportedKey>,
+    pub(crate) imported_key: Arc<crate::noise::ImportedKey>,
 }
 
 impl KeyPair {
@@ -134,7 +134,7 @@ impl KeyPair {
         let signer = ed25519_dalek::SigningKey::from_bytes(&Zeroizing::new(hasher.finalize().into()));
         Self {
             public_key,
-            imported_key: crate::transport::ImportedKey::import(*private_key),
+            imported_key: crate::noise::ImportedKey::import(*private_key),
             secrets: Arc::new(Secrets {
                 #[cfg(feature = "aws-lc")]
                 aws_lc_signer: aws_lc_rs::signature::Ed25519KeyPair::from_seed_unchecked(signer.as_bytes())
@@ -179,31 +179,18 @@ impl KeyPair {
         signature
     }
 
-    /// Reads the key file at `path`.
-    pub fn load(path: &Path) -> Result<Self, FileError> {
-        let file = TextFile::read(path)?;
+    /// Parses a key file.
+    pub fn parse(file: &TextFile) -> Result<Self, FileError> {
         FromHex::from_hex(file.get_trimmed_text())
             .map(Self::from_private_key)
             .map_err(|cause| file.create_error(0..0, ParseKeyError(cause)))
     }
 
-    /// Creates a key file that only its owner can read. Never replaces an existing file.
-    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+    /// Returns the contents of a key file.
+    pub fn to_key_file(&self) -> Zeroizing<[u8; 65]> {
         let mut text = Zeroizing::new([b'\n'; 65]);
         hex::encode_to_slice(self.private_key(), &mut text[..64]).expect("32 bytes are 64 digits");
-        create_atomically(path, text.as_slice(), FileAccess::Private)
-            .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
-    }
-
-    /// Reads the key file at `path`, or creates it with a new key if it does not exist.
-    pub fn load_or_generate(path: &Path) -> Result<Self, FileError> {
-        match Self::load(path) {
-            Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
-                let key_pair = Self::generate();
-                key_pair.save(path).map(|()| key_pair)
-            }
-            result => result,
-        }
+        text
     }
 }
 

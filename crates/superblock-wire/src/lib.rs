@@ -1,19 +1,18 @@
-//! What nodes and clients exchange: the [`message`]s of the authenticated [`transport`], the
+//! What nodes and clients exchange: the [`message`]s of a [`noise`] connection, the
 //! [`datagram`]s, keys, peer addresses, the [`NetworkFile`] and the signed [`PeerList`].
 //!
-//! The honest node's side performs no I/O: a [`StreamResponder`] and a
+//! Nothing here performs I/O. On the honest node's side, a [`StreamResponder`] and a
 //! [`DatagramResponder`](datagram::DatagramResponder) answer from a [`TipSource`].
 
-mod atomic_file;
 mod claim;
 pub mod datagram;
-pub mod dial;
 mod encoding;
 mod key;
 mod known_tip;
 pub mod message;
 mod network_file;
 mod network_group;
+pub mod noise;
 mod nonce_tree;
 mod peer_address;
 mod peer_list;
@@ -24,9 +23,7 @@ mod stream_responder;
 mod text_file;
 mod tip_source;
 mod toml_text;
-pub mod transport;
 
-pub use atomic_file::{FileAccess, copy_file_access, follow_links, write_atomically};
 pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
 pub use known_tip::{KnownTip, MARKED_DETAILS_REQUEST, MAXIMUM_KNOWN_TIPS_BYTES, ProcessId, mark_nonce};
 pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};
@@ -39,5 +36,5 @@ pub use peer_list::{
 pub use responder::{RespondError, build_claim, build_details, build_responses, encode_responses, respond};
 pub use signature_cache::enable_signature_cache;
 pub use stream_responder::{StreamResponder, build_unknown_tip};
-pub use text_file::{FileError, TextFile, read_bounded_file};
+pub use text_file::{FileError, TextFile};
 pub use tip_source::{TipSource, encode_update};

@@ -1,15 +1,13 @@
 //! `network.toml`: all that a node or a wallet must know in advance.
 
-use std::{num::NonZeroU128, path::Path};
+use std::num::NonZeroU128;
 
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use superblock_chain::{ChainView, Consensus, Hash, Parameters, ReadError, Work};
 use toml::Spanned;
 
-use crate::{
-    FileAccess, FileError, MAXIMUM_LIST_VERSION, PeerAddress, SigningKey, TextFile, write_atomically,
-};
+use crate::{FileError, MAXIMUM_LIST_VERSION, PeerAddress, SigningKey, TextFile};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -84,11 +82,6 @@ impl NetworkFile {
         Ok(())
     }
 
-    /// Reads and validates the file at `path`.
-    pub fn load(path: &Path) -> Result<Self, FileError> {
-        Self::parse(&TextFile::read(path)?)
-    }
-
     /// Validates the contents of `file`.
     pub fn parse(file: &TextFile) -> Result<Self, FileError> {
         let VersionField { format_version } = file.parse_toml()?;
@@ -146,11 +139,5 @@ impl NetworkFile {
             parameters: Spanned::new(0..0, self.consensus.parameters().clone()),
         };
         toml::to_string_pretty(&fields).expect("validated parameters fit TOML's integers")
-    }
-
-    /// Replaces the file at `path` atomically.
-    pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        write_atomically(path, self.to_toml().as_bytes(), FileAccess::Public)
-            .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
     }
 }

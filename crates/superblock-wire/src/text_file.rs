@@ -1,9 +1,7 @@
 //! Text files that people edit, with errors that name the file, the line and the cause.
 
 use std::{
-    fmt,
-    fs::File,
-    io::{self, Read},
+    fmt, io,
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -26,25 +24,6 @@ pub enum FileError {
     Invalid { path: PathBuf, line_number: usize, cause: String },
 }
 
-/// The size limit of a [`TextFile`], which holds about 40,000 peers.
-const MAXIMUM_TEXT_BYTES: usize = 4 << 20;
-
-/// Reads the file at `path`, which may be a pipe or a device, unless it exceeds `byte_limit`.
-pub fn read_bounded_file(path: &Path, byte_limit: usize) -> Result<Vec<u8>, FileError> {
-    // A key file fits without a reallocation, which would leave a copy behind.
-    let mut bytes = Vec::with_capacity(256);
-    let cause = match File::open(path)
-        .and_then(|file| file.take(byte_limit as u64 + 1).read_to_end(&mut bytes))
-    {
-        Ok(byte_count) if byte_count <= byte_limit => return Ok(bytes),
-        Ok(_) => {
-            io::Error::new(io::ErrorKind::FileTooLarge, format!("it exceeds the limit of {byte_limit} bytes"))
-        }
-        Err(cause) => cause,
-    };
-    Err(FileError::Read { path: path.to_owned(), cause })
-}
-
 pub(crate) fn find_line_number(bytes: &[u8], offset: usize) -> usize {
     1 + bytes.iter().take(offset).filter(|byte| **byte == b'\n').count()
 }
@@ -57,14 +36,6 @@ pub struct TextFile {
 }
 
 impl TextFile {
-    /// Reads the file at `path`, of at most 4 MiB.
-    pub fn read(path: &Path) -> Result<Self, FileError> {
-        match io::read_to_string(&Zeroizing::new(read_bounded_file(path, MAXIMUM_TEXT_BYTES)?)[..]) {
-            Ok(text) => Ok(Self::new(path, text)),
-            Err(cause) => Err(FileError::Read { path: path.to_owned(), cause }),
-        }
-    }
-
     /// Wraps `text`. Errors name `path` as its origin.
     pub fn new(path: &Path, text: String) -> Self {
         Self { path: path.to_owned(), text: text.into() }

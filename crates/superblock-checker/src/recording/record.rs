@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockReference, ChainView, Hash, ReadError};
-use superblock_client::sync::PeerOutcome;
+use superblock_client_core::sync::PeerOutcome;
 use superblock_wire::{PeerAddress, PublicKey};
 
 /// Identifies a load, a reply or a proof. It has 53 bits, so that every JSON reader keeps it exact.

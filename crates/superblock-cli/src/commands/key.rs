@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
+use superblock_net::StoredFile;
 use superblock_wire::KeyPair;
 
 use crate::output::{ExitStatus, Output};

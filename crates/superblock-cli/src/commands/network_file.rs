@@ -5,11 +5,9 @@ use std::{fs, path::PathBuf};
 use anyhow::Context;
 use serde_json::json;
 use superblock_chain::ChainView;
+use superblock_net::{FileAccess, StoredFile, read_text_file, write_atomically};
 use superblock_store::StoreView;
-use superblock_wire::{
-    FileAccess, FileError, NetworkFile, PeerAddress, SigningKey, TextFile, count_peers, parse_keys,
-    write_atomically,
-};
+use superblock_wire::{FileError, NetworkFile, PeerAddress, SigningKey, count_peers, parse_keys};
 
 use crate::{
     output::{ExitStatus, Output},
@@ -52,7 +50,7 @@ fn parse_publisher(text: &str) -> anyhow::Result<SigningKey> {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
-    let file = TextFile::read(&arguments.network)?;
+    let file = read_text_file(&arguments.network)?;
     let mut network = NetworkFile::parse(&file)?;
     if fs::metadata(&arguments.output).is_ok_and(|metadata| metadata.len() > 0) {
         NetworkFile::load(&arguments.output).context("--output exists and is not a network file")?;

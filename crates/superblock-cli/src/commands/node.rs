@@ -13,8 +13,9 @@ use std::{
 use anyhow::Context;
 use serde_json::json;
 use superblock_chain::ChainView;
+use superblock_net::{read_bounded_file, read_text_file};
 use superblock_node::{AdoptListError, Node, NodeConfig, NodeHandle, Problem};
-use superblock_wire::{MAXIMUM_PEER_LIST_BYTES, SignedPeerList, TextFile, read_bounded_file};
+use superblock_wire::{MAXIMUM_PEER_LIST_BYTES, SignedPeerList};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{
@@ -63,7 +64,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
 
 /// Returns `None` while the file is missing or being rewritten.
 fn read_clock_offset(path: &Path) -> Option<i64> {
-    TextFile::read(path).ok()?.get_trimmed_text().parse().ok()
+    read_text_file(path).ok()?.get_trimmed_text().parse().ok()
 }
 
 async fn follow_clock_offset(path: PathBuf, node: NodeHandle) {

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use superblock_chain::payload::MAXIMUM_TRANSACTION_BYTES;
 use superblock_client::{Hash, SendReport};
-use superblock_wire::read_bounded_file;
+use superblock_net::read_bounded_file;
 
 use super::sync::ClientArguments;
 use crate::{

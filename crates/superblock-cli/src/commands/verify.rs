@@ -12,10 +12,9 @@ use anyhow::Context;
 use indicatif::HumanCount;
 use serde::Serialize;
 use superblock_chain::{BlockReference, Consensus};
-use superblock_client::{
-    Environment,
-    sync::{SyncOptions, compute_mean_difficulty, find_stable_tip},
-};
+use superblock_client::Environment;
+use superblock_client_core::sync::{SyncOptions, compute_mean_difficulty, find_stable_tip};
+use superblock_net::StoredFile;
 use superblock_node::drawing::{ForkMarker, ProofDrawing, draw_proofs};
 use superblock_proof::{Comparison, MAXIMUM_FILE_BYTES, Proof, Score, compare_proofs};
 use superblock_wire::NetworkFile;

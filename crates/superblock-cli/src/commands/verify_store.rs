@@ -7,6 +7,7 @@ use std::{path::PathBuf, time::Instant};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use superblock_chain::ChainView;
+use superblock_net::StoredFile;
 use superblock_node::verify_kept_chains;
 use superblock_store::{Defect, StoreView, Verification};
 use superblock_wire::NetworkFile;

@@ -16,6 +16,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use socket2::{Domain, Socket, Type};
 use superblock_chain::{MemoryChain, Transaction};
+use superblock_net::StoredFile;
 use superblock_store::Store;
 use superblock_testkit::branch::read_blocks;
 use superblock_wire::NetworkFile;

@@ -3,11 +3,8 @@
 use std::{path::Path, time::Duration};
 
 use superblock_chain::BlockReference;
-use superblock_client::{
-    Environment, PeerOutcome, UndecidedReason,
-    io::Session,
-    sync::{SyncOptions, SyncOutcome},
-};
+use superblock_client::{Environment, PeerOutcome, UndecidedReason, io::Session};
+use superblock_client_core::sync::{SyncOptions, SyncOutcome};
 use superblock_harness::devnet::{Devnet, DevnetOptions};
 use superblock_testkit::{
     adversary::{AdversaryOptions, DatagramFault, Fault, Strategy},

@@ -1,6 +1,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use rustix::process::Signal;
+use superblock_net::StoredFile;
 use superblock_wire::NetworkFile;
 
 use crate::support::{Workspace, fetch_tip, wait_until};

@@ -11,6 +11,7 @@ use clap::ValueEnum;
 use rustix::process::Signal;
 use serde_json::Value;
 use superblock_harness::request_flood::{FloodKind, FloodOptions, RequestFlood};
+use superblock_net::StoredFile;
 use superblock_node::READINESS_LEASE;
 use superblock_store::StoreView;
 use superblock_wire::{

@@ -5,6 +5,7 @@ use std::{
 };
 
 use rustix::process::Signal;
+use superblock_net::StoredFile;
 use superblock_wire::{KeyPair, NetworkFile, PeerList, SignedPeerList};
 
 use crate::{

@@ -8,6 +8,7 @@ use std::{
 };
 
 use serde_json::{Value, json};
+use superblock_net::dial::connect_tcp;
 use superblock_node::peer::submit_chain;
 use superblock_proof::Prover;
 use superblock_store::StoreView;
@@ -43,7 +44,7 @@ fn start_proxy(runtime: &Runtime, address: &str, udp_address: Option<&str>) -> S
     .unwrap();
     let proxy_address = PeerAddress { port: listener.local_addr().unwrap().port(), ..peer.clone() };
     runtime.spawn(async move {
-        while let (Ok((mut client, _)), Ok(mut node)) = (listener.accept().await, peer.connect_tcp().await) {
+        while let (Ok((mut client, _)), Ok(mut node)) = (listener.accept().await, connect_tcp(&peer).await) {
             tokio::spawn(async move { copy_bidirectional(&mut client, &mut node).await });
         }
     });

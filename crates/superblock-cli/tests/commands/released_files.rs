@@ -9,6 +9,7 @@ use std::{
 
 use serde_json::{Value, json};
 use superblock_client::{Client, ClientOptions, Environment, PaymentStatus};
+use superblock_net::StoredFile;
 use superblock_testkit::generator::{build_payment, get_unix_time};
 use superblock_wire::NetworkFile;
 

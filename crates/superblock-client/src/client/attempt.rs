@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use superblock_client_core::{
+    query::Suspended,
+    sync::{SUSPENSION_THRESHOLD, VerifiedChain},
+};
 use superblock_proof::Proof;
 
 use super::{
@@ -10,9 +14,7 @@ use super::{
 };
 use crate::{
     ClientError, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
-    query::Suspended,
     state::{LedgerChanges, State},
-    sync::{SUSPENSION_THRESHOLD, VerifiedChain},
 };
 
 /// More time than this between the decision and the return, queries aside, shows a suspension.

@@ -6,6 +6,13 @@ use std::{
 };
 
 use superblock_chain::{Consensus, Hash, Work};
+use superblock_client_core::{
+    TrafficBudget,
+    peers::draw_peers,
+    sync::{
+        Action, ConnectionId, Endpoint, Input, MAXIMUM_ASKED_PEERS, StateMachine, SyncMachine, SyncOutcome,
+    },
+};
 use superblock_proof::Proof;
 use superblock_verifier::{Evidence, StandingClaim, TipIndex};
 use superblock_wire::{
@@ -14,14 +21,7 @@ use superblock_wire::{
 };
 
 use super::{poll::Announcement, progress::ProgressMachine};
-use crate::{
-    environment::create_generator,
-    peers::draw_peers,
-    requests::TrafficBudget,
-    sync::{
-        Action, ConnectionId, Endpoint, Input, MAXIMUM_ASKED_PEERS, StateMachine, SyncMachine, SyncOutcome,
-    },
-};
+use crate::environment::create_generator;
 
 /// The polls in which a sync reads two full passes over its sockets, with the runtime's budget of 128 events per poll.
 const DRAIN_POLL_COUNT: usize = 68;

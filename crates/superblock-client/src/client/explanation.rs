@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use superblock_chain::{BlockReference, Consensus, Hash};
+use superblock_client_core::{query::Step, sync::Endpoint};
 use superblock_proof::{OpeningRequest, Score, Segment, compute_score};
 use superblock_wire::{Claim, Request, Response};
 
@@ -10,7 +11,7 @@ use super::{
     Client,
     queries::{MAXIMUM_RESPONSE_BYTES, Queries, SHORT_QUERY_TIMEOUT},
 };
-use crate::{PeerOutcome, PeerSummary, SyncReport, io::Session, query::Step, sync::Endpoint};
+use crate::{PeerOutcome, PeerSummary, SyncReport, io::Session};
 
 /// Returns the tip and the fork point of a peer whose score is missing.
 fn find_rival(peer: &PeerSummary) -> Option<(BlockReference, BlockReference)> {

@@ -24,6 +24,8 @@ use std::{fs, io, path::Path, sync::Arc, time::Duration};
 pub use follow::Follower;
 pub use send::compute_transaction_id;
 use superblock_chain::Hash;
+use superblock_client_core::sync::{CLOCK_POLL_INTERVAL, SyncOptions};
+use superblock_net::StoredFile;
 use superblock_proof::Proof;
 use superblock_wire::{FileError, NetworkFile, PeerAddress, TextFile};
 use tokio::sync::{Mutex, MutexGuard, Notify};
@@ -37,7 +39,6 @@ use self::{
 use crate::{
     BlockId, ClientError, Environment, ProcessLocal, Progress, SyncReport, UndecidedReason,
     state::{FileContents, ListPublisher, SendLedger, State, StateFile},
-    sync::{CLOCK_POLL_INTERVAL, SyncOptions},
 };
 
 /// A call starts again after a suspension at most this many times.
@@ -197,7 +198,7 @@ impl Client {
     /// device changes its network; otherwise the old connections fail only by timeout.
     pub fn notify_network_change(&self) {
         self.replace_network_hint(sync_run::NetworkHint::Changed);
-        superblock_wire::dial::invalidate_lookups(&self.options.environment.resolver);
+        superblock_net::dial::invalidate_lookups(&self.options.environment.resolver);
         self.network_change.notify_waiters();
     }
 

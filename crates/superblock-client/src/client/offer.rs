@@ -9,15 +9,15 @@ use std::{
 };
 
 use superblock_chain::{Hash, Transaction};
+use superblock_client_core::{
+    query::{Answer, ExchangeState, Exchanges, Query, QueryHandler, Suspended},
+    sync::Endpoint,
+};
 use superblock_wire::{Response, SendRefusal};
 
 use super::{
     Client,
     queries::{MAXIMUM_RESPONSE_BYTES, Queries},
-};
-use crate::{
-    query::{Answer, ExchangeState, Exchanges, Query, QueryHandler, Suspended},
-    sync::Endpoint,
 };
 
 /// Allows three round trips of 2 s.

@@ -2,6 +2,12 @@
 
 use std::{collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
 
+use superblock_client_core::{
+    Allowance,
+    peers::draw_peers,
+    query::{Step, Suspended},
+    sync::{Endpoint, PeerReport},
+};
 use superblock_wire::{
     Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PublicKey, Request, Response, SignedPeerList,
     SigningKey,
@@ -14,11 +20,7 @@ use super::{
 };
 use crate::{
     environment::create_generator,
-    peers::draw_peers,
-    query::{Step, Suspended},
-    requests::Allowance,
     state::{SignedList, State},
-    sync::{Endpoint, PeerReport},
 };
 
 /// After a verified sync, so many peers are asked for each version that is named.

@@ -3,6 +3,11 @@
 use std::time::Duration;
 
 use superblock_chain::Work;
+use superblock_client_core::{
+    Allowance,
+    query::{Answer, ExchangeState, Exchanges, QueryHandler},
+    sync::{Endpoint, Transport},
+};
 use superblock_verifier::StandingClaim;
 use superblock_wire::{
     Claim, KnownTip, PeerAddress,
@@ -13,12 +18,7 @@ use super::{
     Client,
     queries::{Queries, SHORT_QUERY_TIMEOUT},
 };
-use crate::{
-    io::Session,
-    query::{Answer, ExchangeState, Exchanges, QueryHandler},
-    requests::Allowance,
-    sync::{Endpoint, Transport},
-};
+use crate::io::Session;
 
 const ENDPOINT: Endpoint = Endpoint { peer: 0, replica: 0 };
 
@@ -100,13 +100,13 @@ impl Client {
 
 #[cfg(test)]
 mod tests {
-    use superblock_wire::PublicKey;
-
-    use super::*;
-    use crate::{
+    use superblock_client_core::{
         query::{QueryLimits, QueryMachine},
         sync::{Action, Candidate, Input, StateMachine},
     };
+    use superblock_wire::PublicKey;
+
+    use super::*;
 
     #[test]
     fn unanswered_poll_sends_one_datagram_to_each_address_of_a_name() {
@@ -115,7 +115,7 @@ mod tests {
         let limits =
             QueryLimits { timeout: SHORT_QUERY_TIMEOUT, deadline: SHORT_QUERY_TIMEOUT, response_bytes: 0 };
         let mut poll = Poll { uses_datagrams: true, ..Poll::default() };
-        let exchanges = Exchanges::new(vec![candidate], limits, Default::default(), Allowance::Poll);
+        let exchanges = Exchanges::new(vec![candidate], limits, Default::default(), Allowance::Poll, [0; 32]);
         let mut machine = QueryMachine::new(exchanges, &mut poll);
         machine.handle_input(Duration::ZERO, Input::ReplicaCount { peer: 0, count: 2 });
         while machine.poll_outcome().is_none() {

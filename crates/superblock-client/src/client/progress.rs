@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
+use superblock_client_core::sync::{
+    Action, ConnectionId, Endpoint, Input, StateMachine, SyncMachine, SyncOutcome,
+};
 use tokio::sync::watch;
 
 use super::{Client, peer_list::Source};
-use crate::{
-    NetworkFailure, Phase, Progress,
-    io::NetworkMonitor,
-    sync::{Action, ConnectionId, Endpoint, Input, StateMachine, SyncMachine, SyncOutcome},
-};
+use crate::{NetworkFailure, Phase, Progress, io::NetworkMonitor};
 
 /// Ends a sync whose list seems dead, so that the call has time left for a newer list.
 pub(super) struct ListFallback {

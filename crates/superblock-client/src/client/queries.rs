@@ -3,6 +3,14 @@
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use superblock_chain::{Consensus, Hash};
+use superblock_client_core::{
+    Allowance,
+    peers::PeerMemory,
+    query::{Exchanges, Query, QueryHandler, QueryLimits, QueryMachine, SimpleHandler, Step, Suspended},
+    sync::{
+        Endpoint, Input, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, Transport, VerifiedChain,
+    },
+};
 use superblock_proof::{Proof, ProofWalk};
 use superblock_wire::{
     Claim, Request, Response, decode,
@@ -13,16 +21,7 @@ use super::{
     Client,
     call_evidence::{CallEvidence, ClaimLog},
 };
-use crate::{
-    Reorg,
-    io::Session,
-    peers::PeerMemory,
-    query::{Exchanges, Query, QueryHandler, QueryLimits, QueryMachine, SimpleHandler, Step, Suspended},
-    requests::Allowance,
-    sync::{
-        Endpoint, Input, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, Transport, VerifiedChain,
-    },
-};
+use crate::{Reorg, environment::draw_seed, io::Session};
 
 /// Allows a reconnect on a slow link.
 pub(super) const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -157,6 +156,7 @@ impl<'a> Queries<'a> {
             limits,
             self.session.budget.clone(),
             self.allowance,
+            draw_seed(),
         );
         let (addresses, consensus) = (self.session.list_addresses(), &self.client.network.consensus);
         let on_input = |input: &Input<'_>| {

@@ -3,6 +3,7 @@
 use std::{future::pending, pin::pin, time::Duration};
 
 use superblock_chain::{Hash, Transaction};
+use superblock_client_core::{TrafficBudget, peers::draw_peers, query::Suspended, sync::Endpoint};
 use superblock_wire::PeerList;
 
 use super::{
@@ -14,12 +15,8 @@ use crate::{
     ClientError, Refusal, SendReport, SendStatus,
     environment::create_generator,
     io::Session,
-    peers::draw_peers,
-    query::Suspended,
     report::draw_retry_delay,
-    requests::TrafficBudget,
     state::{ListPublisher, Sends, State},
-    sync::Endpoint,
 };
 
 /// A first attempt can return "not sent" until so long after its timeout.

@@ -7,15 +7,17 @@ use std::{
 };
 
 use superblock_chain::{Hash, Transaction};
+use superblock_client_core::{
+    query::Suspended,
+    sync::{StoredChain, StoredTipRelation, VerifiedChain},
+};
 
 use super::{
     Client, blocking_write::run_write, offer::Offer, queries::Queries, search_results::SearchResults,
 };
 use crate::{
     BlockId, BlockStatus, ClientError, PaymentStatus, SendStatus, SentPayment,
-    query::Suspended,
     state::{LedgerChanges, SendLedger, Sends, StoredSend},
-    sync::{StoredChain, StoredTipRelation, VerifiedChain},
 };
 
 /// One call resends at most so many transactions, and stops after so many bytes.

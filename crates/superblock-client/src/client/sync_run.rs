@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use superblock_client_core::{
+    Allowance, Traffic,
+    sync::{Action, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
+};
 use superblock_wire::{
     PeerList,
     datagram::{DatagramReply, DatagramRequest, Tag},
@@ -14,13 +18,7 @@ use super::{
     progress::{ListFallback, ProgressMachine},
     queries::{QUERY_TIMEOUT, Queries},
 };
-use crate::{
-    Progress,
-    io::Session,
-    requests::{Allowance, Traffic},
-    state::State,
-    sync::{Action, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
-};
+use crate::{Progress, io::Session, state::State};
 
 /// The peers that get a datagram while UDP is believed to be blocked.
 const UDP_PROBE_COUNT: usize = 2;

@@ -9,10 +9,10 @@ use std::{
 
 use futures_util::{FutureExt, future::BoxFuture};
 use superblock_chain::Hash;
-use superblock_wire::{
-    PublicKey,
-    transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
+use superblock_net::transport::{
+    self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError,
 };
+use superblock_wire::PublicKey;
 
 use super::{proxy::GreetingFlag, routes::Route};
 use crate::Stream;

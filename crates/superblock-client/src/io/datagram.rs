@@ -8,7 +8,8 @@ use std::{
 };
 
 use socket2::SockRef;
-use superblock_wire::{PeerAddress, dial::bind_udp_socket};
+use superblock_net::dial::bind_udp_socket;
+use superblock_wire::PeerAddress;
 use tokio::{io::ReadBuf, net::UdpSocket};
 
 /// No datagram is truncated, because the timeouts must know for how long it has occupied the link.

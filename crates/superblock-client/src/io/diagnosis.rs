@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, io::ErrorKind, time::Duration};
 
-use superblock_wire::transport::{ByteCounter, TransportError};
+use superblock_client_core::sync::{CLOCK_POLL_INTERVAL, ConnectionFailure};
+use superblock_net::transport::{ByteCounter, TransportError};
 use tokio::{sync::watch, time::sleep};
 
 use super::{Session, classify_error};
-use crate::sync::{CLOCK_POLL_INTERVAL, ConnectionFailure};
 
 /// A shorter silence can be a slow link.
 const MINIMUM_SILENCE: Duration = Duration::from_secs(2);

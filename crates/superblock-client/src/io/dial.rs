@@ -4,10 +4,8 @@ use std::{io, net::SocketAddr};
 
 use futures_util::future::BoxFuture;
 use rand::Rng;
-use superblock_wire::{
-    Host, PeerAddress,
-    dial::{connect_first, get_error_kind, resolve_host},
-};
+use superblock_net::dial::{connect_first, get_error_kind, resolve_host};
+use superblock_wire::{Host, PeerAddress};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_socks::{TargetAddr, tcp::Socks5Stream};
 

@@ -11,18 +11,14 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use superblock_wire::{
-    Host, PeerAddress,
-    dial::{
-        HostAddresses, MissingFamily, is_resource_exhaustion, is_temporary_lookup_failure, resolve_routes,
-    },
+use superblock_client_core::sync::{Action, Candidate, Endpoint};
+use superblock_net::dial::{
+    HostAddresses, MissingFamily, is_resource_exhaustion, is_temporary_lookup_failure, resolve_routes,
 };
+use superblock_wire::{Host, PeerAddress};
 
 use super::routes::RouteProbe;
-use crate::{
-    Clock, Resolver,
-    sync::{Action, Candidate, Endpoint},
-};
+use crate::{Clock, Resolver};
 
 /// The delay after a temporary failure of a lookup. It doubles with each further one, up to a limit.
 const FIRST_LOOKUP_DELAY: Duration = Duration::from_millis(250);

@@ -6,10 +6,10 @@
 use std::{collections::BTreeSet, io, net::IpAddr};
 
 use futures_util::FutureExt;
+use superblock_client_core::sync::Endpoint;
 use superblock_wire::Host;
 
 use super::{Session, dial::open_stream, proxy::GreetingFlag};
-use crate::sync::Endpoint;
 
 #[derive(Default)]
 pub(super) struct FirewallMonitor {

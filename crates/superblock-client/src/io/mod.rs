@@ -29,11 +29,18 @@ pub use diagnosis::NetworkFailure;
 pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
 use superblock_chain::Consensus;
-use superblock_wire::{
-    Host, PeerAddress,
+use superblock_client_core::{
+    TrafficBudget,
+    sync::{
+        Action, Candidate, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, StoredChain,
+        SyncMachine, SyncOptions, SyncOutcome,
+    },
+};
+use superblock_net::{
     dial::{is_resource_exhaustion, is_temporary_lookup_failure},
     transport::{ByteCounter, TransportError},
 };
+use superblock_wire::{Host, PeerAddress};
 use tokio::sync::watch;
 
 use self::{
@@ -45,15 +52,7 @@ use self::{
     read_pass::ReadPass,
     routes::{DEFAULT_ROUTE_ADDRESSES, RouteMonitor},
 };
-use crate::{
-    Environment,
-    environment::draw_seed,
-    requests::TrafficBudget,
-    sync::{
-        Action, Candidate, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, StoredChain,
-        SyncMachine, SyncOptions, SyncOutcome,
-    },
-};
+use crate::{Environment, environment::draw_seed};
 
 /// An [`Input`] that owns its bytes.
 enum Event {

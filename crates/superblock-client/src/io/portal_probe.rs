@@ -2,14 +2,12 @@
 
 use std::{convert::Infallible, future::pending, time::Duration};
 
-use superblock_wire::{Request, encode, transport};
+use superblock_client_core::{Allowance, Traffic, sync::Endpoint};
+use superblock_net::transport;
+use superblock_wire::{Request, encode};
 use tokio::time::timeout;
 
 use super::{Session, diagnosis::Contact, dial};
-use crate::{
-    requests::{Allowance, Traffic},
-    sync::Endpoint,
-};
 
 /// A portal is on the local network.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);

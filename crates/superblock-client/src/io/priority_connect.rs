@@ -3,16 +3,17 @@
 use std::io;
 
 use futures_util::future::BoxFuture;
-use superblock_wire::dial::connect_first;
+use superblock_client_core::sync::Endpoint;
+use superblock_net::dial::connect_first;
 use tokio::net::TcpSocket;
 
 use super::{Session, dial::configure_socket};
-use crate::{Stream, sync::Endpoint};
+use crate::Stream;
 
 fn configure_priority_socket(socket: &TcpSocket) -> io::Result<()> {
     configure_socket(socket)?;
     #[cfg(unix)]
-    let _ = socket2::SockRef::from(socket).set_tcp_mss(superblock_wire::dial::PRIORITY_SEGMENT_BYTES);
+    let _ = socket2::SockRef::from(socket).set_tcp_mss(superblock_net::dial::PRIORITY_SEGMENT_BYTES);
     Ok(())
 }
 

@@ -13,6 +13,7 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
+use superblock_client_core::sync::Input;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf},
     net::TcpStream,
@@ -20,7 +21,6 @@ use tokio::{
 };
 
 use super::{Event, Session, dial::connect_to_proxy};
-use crate::sync::Input;
 
 /// Version 5, with the two methods of a real connect: no authentication, or a password.
 const GREETING: [u8; 4] = [5, 2, 0, 2];

@@ -9,10 +9,10 @@ use std::{
     time::Duration,
 };
 
+use superblock_client_core::sync::{ConnectionId, Endpoint, Input};
 use tokio::task::{coop::unconstrained, yield_now};
 
 use super::{Event, Session};
-use crate::sync::{ConnectionId, Endpoint, Input};
 
 /// The most datagrams in one pass. It exceeds what the default receive buffers of both sockets hold.
 const DATAGRAM_LIMIT: usize = 4096;

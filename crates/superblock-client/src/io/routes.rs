@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_wire::dial::{find_source_address, has_route};
+use superblock_net::dial::{find_source_address, has_route};
 
 /// The least time between two checks of the routes of the open connections.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);

@@ -253,7 +253,7 @@ async fn resolve_replica(directory: &mut Directory, replica: usize, seconds: u64
 
 #[tokio::test]
 async fn a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_lacks_that_family() {
-    use superblock_wire::dial::{MissingFamily::*, PartialLookup};
+    use superblock_net::dial::{MissingFamily::*, PartialLookup};
     let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
     for (missing_family, final_addresses, expected) in [
         (Failed, Some(vec![ipv4, ipv6]), Some(ipv6)),
@@ -286,7 +286,7 @@ async fn a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_la
 
 /// Until the resolver recovers, its results are those of one that never answers AAAA queries.
 async fn check_ipv6_lookup_outage(has_ipv4_answer: bool) {
-    use superblock_wire::dial::{MissingFamily, PartialLookup};
+    use superblock_net::dial::{MissingFamily, PartialLookup};
     let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
     let (recovery_flag, has_recovered) = create_flag();
     let resolver = Arc::new(move |_: &str| {
@@ -319,7 +319,7 @@ async fn a_failure_of_all_ipv6_lookups_hides_no_replica_of_an_answering_ipv4_mac
 
 #[tokio::test]
 async fn an_authenticated_address_ends_the_repeated_lookup_of_an_ambiguous_name() {
-    use superblock_wire::dial::{MissingFamily, PartialLookup};
+    use superblock_net::dial::{MissingFamily, PartialLookup};
     let address: IpAddr = "192.0.2.7".parse().unwrap();
     let (outage_flag, has_outage) = create_flag();
     let resolver = Arc::new(move |_: &str| {

@@ -13,12 +13,14 @@ use rand::Rng;
 pub use send::{Refusal, SendReport, SendStatus, SentPayment};
 use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
+use superblock_client_core::sync::{
+    Endpoint, ForkReport, PeerOutcome, PeerReport, SyncOutcome, UndecidedReason,
+};
 use superblock_wire::PeerAddress;
 
 use crate::{
     environment::create_generator,
     io::{NetworkFailure, Session},
-    sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, SyncOutcome, UndecidedReason},
 };
 
 /// Returns the delay after a failure for which no sync has chosen one. It is random, so that phones that

@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockReference, Consensus, Hash, Work};
+use superblock_client_core::sync::{RememberedAudit, StoredChain};
 use superblock_proof::Proof;
-
-use crate::sync::{RememberedAudit, StoredChain};
 
 pub(super) enum FormatError {
     Corrupt(String),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use superblock_chain::{Consensus, Hash};
-use superblock_wire::follow_links;
+use superblock_net::follow_links;
 
 use super::{
     LedgerChanges, ListPublisher, SendLedger, Sends, SignedList, State,

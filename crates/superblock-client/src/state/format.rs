@@ -7,6 +7,7 @@
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use superblock_chain::{Consensus, Hash};
+use superblock_client_core::peers::PeerMemory;
 use superblock_wire::{decode, encode};
 
 use super::{
@@ -14,7 +15,6 @@ use super::{
     chain_fields::{ChainFields, FormatError, check_network},
     migration::{convert_version_1, convert_version_2, convert_version_3},
 };
-use crate::peers::PeerMemory;
 
 const MAGIC: &[u8] = b"SBWS";
 pub(super) const FORMAT_VERSION: u8 = 4;

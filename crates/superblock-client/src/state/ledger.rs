@@ -1,9 +1,9 @@
 //! The sends together with the chain that proves their statuses.
 
 use superblock_chain::Hash;
+use superblock_client_core::sync::StoredChain;
 
 use super::Sends;
-use crate::sync::StoredChain;
 
 /// `chain` contains the `block` of every send. The two are read, changed and written only together.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

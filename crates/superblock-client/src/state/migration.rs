@@ -4,6 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use superblock_chain::{Consensus, Hash, Work};
+use superblock_client_core::{
+    peers::FaultRecord,
+    sync::{PeerFault, StoredChain},
+};
 use superblock_proof::Proof;
 use superblock_wire::{PublicKey, SigningKey};
 
@@ -11,11 +15,7 @@ use super::{
     Sends, SignedList, State, StoredSend,
     chain_fields::{ChainFields, FormatError, check_network},
 };
-use crate::{
-    SentPayment,
-    peers::FaultRecord,
-    sync::{PeerFault, StoredChain},
-};
+use crate::SentPayment;
 
 /// The first backoff of version 2. Each multiple of it becomes one day.
 const WEEK_SECONDS: u64 = 7 * 24 * 60 * 60;

@@ -17,9 +17,10 @@ pub(crate) use ledger::{LedgerChanges, SendLedger};
 pub(crate) use sends::{Sends, StoredSend};
 use serde::{Deserialize, Serialize};
 use superblock_chain::{Consensus, Hash};
+use superblock_client_core::{peers::PeerMemory, sync::StoredChain};
 use superblock_wire::{NetworkFile, SignedPeerList, SigningKey};
 
-use crate::{ClientError, peers::PeerMemory, sync::StoredChain};
+use crate::ClientError;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct State {

@@ -15,7 +15,7 @@ use std::{
 
 use fs4::{FileExt, TryLockError};
 use rand::Rng;
-use superblock_wire::copy_file_access;
+use superblock_net::copy_file_access;
 
 use super::send_record::{NO_SEND_TAG, get_inode_and_change_time, read_record_bytes};
 use crate::environment::create_generator;

@@ -1,7 +1,8 @@
+use superblock_client_core::sync::RememberedAudit;
 use superblock_wire::{NetworkFile, PublicKey, TextFile};
 
 use super::{format::*, *};
-use crate::{Hash, SendStatus, sync::RememberedAudit};
+use crate::{Hash, SendStatus};
 
 /// Written by `superblock sync --state` of release 0.2.0. Never regenerate it.
 const RELEASED_STATE: &[u8] = include_bytes!("../../tests/fixtures/release-0.2.0.state");

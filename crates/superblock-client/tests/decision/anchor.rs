@@ -1,7 +1,7 @@
 //! Leaders whose history contains the honest tip, followed by a suffix at a lowered difficulty.
 
 use superblock_chain::Work;
-use superblock_client::sync::PeerOutcome;
+use superblock_client_core::sync::PeerOutcome;
 use superblock_testkit::adversary::ForgedChain;
 use superblock_simulator::SyncSetup;
 

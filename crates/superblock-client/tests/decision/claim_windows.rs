@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::sync::{PeerOutcome, UndecidedReason};
+use superblock_client_core::sync::{PeerOutcome, UndecidedReason};
 use superblock_simulator::SimulatedPeer;
 
 use super::setup::*;

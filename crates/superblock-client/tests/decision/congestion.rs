@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::sync::Transport;
+use superblock_client_core::sync::Transport;
 use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{adversary::Action, chains::build_false_claim};
 use superblock_verifier::UndecidedReason;

@@ -1,6 +1,6 @@
 //! A hostile claimant of the honest tip, whose answers cancel the rounds of a distant honest peer.
 
-use superblock_client::sync::{PeerFault, Transport};
+use superblock_client_core::sync::{PeerFault, Transport};
 use superblock_simulator::SimulatedPeer;
 use superblock_testkit::adversary::Action;
 use superblock_wire::Request;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::sync::UndecidedReason;
+use superblock_client_core::sync::UndecidedReason;
 use superblock_simulator::{DatagramService, SimulatedPeer};
 use superblock_testkit::adversary::{Fault, RelayFault, Strategy};
 

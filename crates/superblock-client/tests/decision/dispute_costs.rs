@@ -1,6 +1,6 @@
 //! The samples and headers that a dispute costs.
 
-use superblock_client::sync::{HEADER_BUDGET, Transport};
+use superblock_client_core::sync::{HEADER_BUDGET, Transport};
 use superblock_proof::Prover;
 use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{

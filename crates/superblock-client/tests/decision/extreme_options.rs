@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_client::sync::{SyncOptions, Transport};
+use superblock_client_core::sync::{SyncOptions, Transport};
 use superblock_simulator::{SimulatedPeer, SyncSetup};
 use superblock_testkit::chains::{build_false_claim, build_stored_chain};
 

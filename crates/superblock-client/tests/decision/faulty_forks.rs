@@ -1,6 +1,6 @@
 //! Each hostile strategy's chain, combined with each fault that withholds or delays responses.
 
-use superblock_client::sync::UndecidedReason;
+use superblock_client_core::sync::UndecidedReason;
 use superblock_testkit::adversary::Fault;
 use superblock_testkit::adversary::Strategy;
 use superblock_simulator::Oracle;

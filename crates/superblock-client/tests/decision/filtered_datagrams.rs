@@ -39,7 +39,7 @@ fn a_dead_minority_prevents_no_sync_that_remembers_blocked_udp() {
         let mut setup = create_setup(&HONEST, peers);
         (setup.seed, setup.blocks_udp, setup.options.defers_datagrams) = (seed, true, true);
         (setup.options.transport, setup.options.direct_peer_count) =
-            (superblock_client::sync::Transport::Streams, 1);
+            (superblock_client_core::sync::Transport::Streams, 1);
         let result = setup.run_sync().outcome.result;
         assert_eq!(
             result.err(),
@@ -98,6 +98,7 @@ fn distant_peers_that_answer_only_on_a_connection_complete_the_quorum() {
     let mut peers = [list_peers(&HONEST, 2), list_silent_peers(3), vec![distant; 3]].concat();
     peers.iter_mut().for_each(|peer| peer.relay_fault = superblock_testkit::adversary::RelayFault::OmitAll);
     let reason = create_setup(&HONEST, peers).run_sync().outcome.result.err();
-    let lacks_quorum = matches!(reason, Some(superblock_client::sync::UndecidedReason::TooFewPeers { .. }));
+    let lacks_quorum =
+        matches!(reason, Some(superblock_client_core::sync::UndecidedReason::TooFewPeers { .. }));
     assert!(!lacks_quorum, "T50: distant peers that answer only on a connection were not heard");
 }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_client::sync::{PeerOutcome, UndecidedReason, VerifiedChain};
+use superblock_client_core::sync::{PeerOutcome, UndecidedReason, VerifiedChain};
 use superblock_proof::Prover;
 use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{

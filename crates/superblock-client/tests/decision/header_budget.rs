@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
-use superblock_proof::ProofHeader;
-use superblock_proof::Prover;
+use superblock_proof::{ProofHeader, Prover};
 use superblock_simulator::{SimulatedPeer, SyncSetup};
-use superblock_testkit::adversary::RelayFault;
-use superblock_testkit::adversary::{Action, build_cheap_tip};
+use superblock_testkit::adversary::{Action, RelayFault, build_cheap_tip};
 use superblock_wire::{TipSource, message::ShortHash};
 
 use crate::{cheap_chains::*, fixture::*};

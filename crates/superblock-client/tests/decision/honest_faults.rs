@@ -88,6 +88,6 @@ fn a_damaged_honest_peer_that_closes_on_every_audit_is_not_blamed_and_blocks_a_l
         run_both_clients(oppose_peer(build_faulty_peer(HonestFaultKind::Damage, Duration::ZERO, 0), 11))
     {
         assert_blocked_by(&record, [0]);
-        assert_eq!(record.outcome.peers[0].outcome, superblock_client::sync::PeerOutcome::Silent);
+        assert_eq!(record.outcome.peers[0].outcome, superblock_client_core::sync::PeerOutcome::Silent);
     }
 }

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_client::sync::UndecidedReason;
+use superblock_client_core::sync::UndecidedReason;
 use superblock_proof::Prover;
 use superblock_simulator::{FOREVER, SimulatedPeer, SyncSetup};
 use superblock_testkit::chains::{build_branch, build_stored_chain};

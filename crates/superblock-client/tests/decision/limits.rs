@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use superblock_client::sync::{HEADER_BUDGET, PeerOutcome};
+use superblock_client_core::sync::{HEADER_BUDGET, PeerOutcome};
 use superblock_proof::Prover;
 use superblock_testkit::adversary::Fault;
 use superblock_testkit::adversary::Strategy;

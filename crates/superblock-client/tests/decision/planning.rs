@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use superblock_client::sync::UndecidedReason;
+use superblock_client_core::sync::UndecidedReason;
 use superblock_proof::{MAXIMUM_PREFIX_SIZES, OpeningRequest, Prover};
 use superblock_testkit::adversary::Action;
 use superblock_simulator::SimulatedPeer;

@@ -1,6 +1,6 @@
 //! Syncs of a client with a `supporter_count`, each with a twin that has default settings.
 
-use superblock_client::sync::UndecidedReason;
+use superblock_client_core::sync::UndecidedReason;
 use superblock_proof::Prover;
 use superblock_simulator::{SyncRecord, SyncSetup};
 

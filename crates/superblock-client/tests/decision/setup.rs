@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::sync::Transport;
+use superblock_client_core::sync::Transport;
 use superblock_proof::Prover;
 use superblock_simulator::SimulatedPeer;
 use superblock_simulator::SyncRecord;

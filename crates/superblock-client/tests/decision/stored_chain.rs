@@ -1,6 +1,6 @@
 //! Returning clients: updates, reorgs and the floor.
 
-use superblock_client::sync::StoredTipRelation;
+use superblock_client_core::sync::StoredTipRelation;
 use superblock_testkit::adversary::Fault;
 use superblock_testkit::adversary::Strategy;
 use superblock_simulator::SimulatedPeer;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use superblock_client::sync::{PeerFault, Transport};
+use superblock_client_core::sync::{PeerFault, Transport};
 use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{adversary::Action, chains::build_false_claim};
 

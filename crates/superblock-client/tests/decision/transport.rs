@@ -1,7 +1,7 @@
 //! What only the datagram path and the proxy have.
 
 use clap::ValueEnum;
-use superblock_client::sync::{PeerOutcome, Transport};
+use superblock_client_core::sync::{PeerOutcome, Transport};
 use superblock_simulator::{DatagramService, SimulatedPeer, SyncSetup};
 use superblock_testkit::adversary::{Action, Adversary, AdversaryOptions, DatagramFault, Fault, Strategy};
 use superblock_wire::Request;

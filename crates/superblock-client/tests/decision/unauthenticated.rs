@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use superblock_client::sync::PeerOutcome;
+use superblock_client_core::sync::PeerOutcome;
 use superblock_proof::Prover;
 use superblock_simulator::{DatagramService, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{

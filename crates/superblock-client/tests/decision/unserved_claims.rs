@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::sync::PeerOutcome;
+use superblock_client_core::sync::PeerOutcome;
 use superblock_testkit::adversary::Action;
 use superblock_simulator::FOREVER;
 use superblock_simulator::SimulatedPeer;

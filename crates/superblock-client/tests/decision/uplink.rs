@@ -127,6 +127,6 @@ fn stale_connections_do_not_keep_a_dead_peer_from_timing_out() {
         |_, _| Vec::new(),
     );
     let mut setup = create_setup(&HONEST, [vec![live; 7], list_silent_peers(1)].concat());
-    (setup.blocks_udp, setup.options.transport) = (true, superblock_client::sync::Transport::Streams);
+    (setup.blocks_udp, setup.options.transport) = (true, superblock_client_core::sync::Transport::Streams);
     assert_adopts_honest_tip(&setup.run_sync());
 }

@@ -32,8 +32,8 @@ macro_rules! declare_tests {
     ($name:ident, $transport:ident) => {
         #[path = "."]
         mod $name {
-            const TRANSPORT: superblock_client::sync::Transport =
-                superblock_client::sync::Transport::$transport;
+            const TRANSPORT: superblock_client_core::sync::Transport =
+                superblock_client_core::sync::Transport::$transport;
 
             mod anchor;
             mod audit;

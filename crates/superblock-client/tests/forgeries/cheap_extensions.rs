@@ -1,6 +1,7 @@
 //! Forgers that extend the honest chain with unmined blocks and a suffix at the difficulty that those lower.
 
-use superblock_client::{UndecidedReason, sync::SyncOptions};
+use superblock_client::UndecidedReason;
+use superblock_client_core::sync::SyncOptions;
 use superblock_simulator::{SimulatedPeer, SyncSetup};
 use superblock_testkit::adversary::{Fault, ForgedChain};
 

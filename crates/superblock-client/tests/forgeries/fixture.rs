@@ -3,7 +3,8 @@
 use std::sync::{Arc, LazyLock};
 
 use superblock_chain::Work;
-use superblock_client::{PeerOutcome, sync::StoredChain};
+use superblock_client::PeerOutcome;
+use superblock_client_core::sync::StoredChain;
 use superblock_proof::Prover;
 use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{

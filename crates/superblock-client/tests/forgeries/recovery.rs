@@ -1,6 +1,6 @@
 //! Phones that have stored a forged chain.
 
-use superblock_client::sync::{StoredChain, StoredTipRelation};
+use superblock_client_core::sync::{StoredChain, StoredTipRelation};
 use superblock_testkit::adversary::Fault;
 
 use crate::fixture::*;

@@ -11,6 +11,7 @@ use std::{
 
 use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_client::Stream;
+use superblock_net::transport::{self, ByteCounter};
 use superblock_proof::Prover;
 use superblock_wire::{
     KeyPair, KnownTip, Request, Response, StreamResponder, TipSource, build_unknown_tip,
@@ -18,7 +19,6 @@ use superblock_wire::{
     decode, encode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
     relay::{RelayBatch, RelayRequest, RelayedClaims, shorten_key},
-    transport::{self, ByteCounter},
 };
 use tokio::time::sleep;
 

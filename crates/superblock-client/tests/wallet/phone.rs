@@ -143,7 +143,7 @@ async fn proxy_that_needs_eight_seconds_for_each_connect_confirms_a_payment() {
             stream.await
         })
     }));
-    options.sync.transport = superblock_client::sync::Transport::Proxy;
+    options.sync.transport = superblock_client_core::sync::Transport::Proxy;
     let id = build_transaction("main", 7).compute_id();
     let report = network.open_with_options(options).confirm(id, TIMEOUT).await.unwrap();
     assert!(report.sync.peers.iter().all(|peer| peer.outcome == PeerOutcome::Agreed), "{report:?}");

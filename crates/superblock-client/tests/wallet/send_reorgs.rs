@@ -7,8 +7,8 @@ use superblock_client::{
     BlockId, Client, Phase,
     SendStatus::{self, *},
     SentPayment, import_chain,
-    sync::StoredChain,
 };
+use superblock_client_core::sync::StoredChain;
 use superblock_wire::Request;
 use tokio::time::{sleep, timeout};
 

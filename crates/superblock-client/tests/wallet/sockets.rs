@@ -348,7 +348,7 @@ async fn only_a_definite_failure_of_a_lookup_counts_against_its_peer() {
 
 #[tokio::test]
 async fn an_ambiguous_name_resolves_only_if_its_address_authenticates_as_the_peer() {
-    use superblock_wire::dial::{MissingFamily, PartialLookup};
+    use superblock_net::dial::{MissingFamily, PartialLookup};
     let mut network = create_network_with_honest_name().await;
     let mut options = build_socket_options(&network, None).0;
     options.environment.resolver = Arc::new(|_| {
@@ -502,7 +502,7 @@ async fn connect_to_a_peer_without_udp_has_the_priority_mark() {
     let unmarked_mss = read_mss().await;
     let client = network.open_with_options(build_socket_options(&network, None).0);
     tokio::select! {
-        mss = read_mss() => assert_eq!(unmarked_mss - mss, 1220 - superblock_wire::dial::PRIORITY_SEGMENT_BYTES),
+        mss = read_mss() => assert_eq!(unmarked_mss - mss, 1220 - superblock_net::dial::PRIORITY_SEGMENT_BYTES),
         report = client.sync(TIMEOUT) => panic!("the sync made no connect: {report:?}"),
     }
 }

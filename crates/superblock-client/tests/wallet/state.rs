@@ -3,9 +3,9 @@
 use std::{fs, time::Duration};
 
 use sha2::{Digest, Sha256};
-use superblock_client::{
-    Client, ClientError, ClientOptions, NetworkFile, SendStatus, import_chain, sync::StoredChain,
-};
+use superblock_client::{Client, ClientError, ClientOptions, NetworkFile, SendStatus, import_chain};
+use superblock_client_core::sync::StoredChain;
+use superblock_net::StoredFile;
 
 use crate::support::*;
 

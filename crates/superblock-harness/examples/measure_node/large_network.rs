@@ -16,6 +16,7 @@ use rand::seq::IndexedRandom;
 use superblock_chain::{ChainView, MemoryChain};
 use superblock_checker::recording::get_unix_micros;
 use superblock_harness::devnet::{Devnet, DevnetNode};
+use superblock_net::dial::connect_tcp;
 use superblock_node::{NodeEvent, peer::submit_chain};
 use superblock_store::StoreView;
 use superblock_testkit::{
@@ -73,7 +74,7 @@ async fn run_proxy(proxies: Arc<Proxies>, listener: TcpListener, target: PeerAdd
                 stream.set_nodelay(true)?;
                 copy_bidirectional(
                     &mut stream,
-                    &mut link.connect(target.connect_tcp(), Duration::ZERO).await?,
+                    &mut link.connect(connect_tcp(&target), Duration::ZERO).await?,
                 )
                 .await
             };

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, ensure};
 use superblock_chain::BlockReference;
-use superblock_client::{Client, ClientOptions, sync::SyncOptions};
+use superblock_client::{Client, ClientOptions};
+use superblock_client_core::sync::SyncOptions;
 
 use super::{Devnet, Role};
 

@@ -10,8 +10,8 @@ use std::{
 use anyhow::Context;
 use serde::Deserialize;
 use superblock_chain::ChainView;
+use superblock_net::{FileAccess, write_atomically};
 use superblock_store::StoreView;
-use superblock_wire::{FileAccess, write_atomically};
 
 use super::{DevnetNode, log_pipe::LogPipe};
 

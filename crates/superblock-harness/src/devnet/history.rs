@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Context;
 use superblock_chain::{BlockReference, ChainState, ChainView, Hash};
+use superblock_net::StoredFile;
 use superblock_store::{Block, Store, StoreView, share_history};
 use superblock_testkit::{
     adversary::{Strategy, build_suppression_filter},

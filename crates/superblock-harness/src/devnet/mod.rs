@@ -24,6 +24,7 @@ pub use node::{DevnetNode, NodeStatus, Role};
 use process_group::ProcessGroup;
 use serde::{Deserialize, Serialize};
 use superblock_chain::{ChainView, Work};
+use superblock_net::{FileAccess, StoredFile, write_atomically};
 use superblock_store::{StoreError, StoreView, share_history};
 use superblock_testkit::{
     adversary::AdversaryOptions,
@@ -31,7 +32,7 @@ use superblock_testkit::{
     generator::{HistoryOptions, NETWORK_FILE_NAME},
     interrupt::Interrupt,
 };
-use superblock_wire::{FileAccess, NetworkFile, PeerAddress, write_atomically};
+use superblock_wire::{NetworkFile, PeerAddress};
 
 /// The name of the file that lists a running devnet's nodes.
 pub const MANIFEST_FILE_NAME: &str = "devnet.json";

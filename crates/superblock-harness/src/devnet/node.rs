@@ -15,8 +15,9 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use superblock_chain::BlockReference;
+use superblock_net::{StoredFile, load_or_generate_key};
 use superblock_testkit::{generator::NETWORK_FILE_NAME, interrupt::Interrupt, port::ReservedPort};
-use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
+use superblock_wire::{NetworkFile, PeerAddress};
 
 use super::{log_pipe::LogPipe, process_group::ProcessGroup};
 use crate::http::{fetch_body, find_metric_value};
@@ -85,7 +86,7 @@ impl DevnetNode {
     ) -> anyhow::Result<Self> {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let key_path = directory.join("node.key");
-        let key_pair = KeyPair::load_or_generate(&key_path)?;
+        let key_pair = load_or_generate_key(&key_path)?;
         let reserve_port = || ReservedPort::reserve().context("cannot reserve a loopback port");
         let ports = [reserve_port()?, reserve_port()?];
         arguments.extend(["--key-file".to_owned(), key_path.display().to_string()]);

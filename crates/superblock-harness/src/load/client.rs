@@ -7,11 +7,8 @@ use rand_pcg::Pcg64Mcg;
 use superblock_checker::recording::{
     PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros,
 };
-use superblock_client::{
-    DatagramSocket, Environment, PeerOutcome,
-    io::Session,
-    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport},
-};
+use superblock_client::{DatagramSocket, Environment, PeerOutcome, io::Session};
+use superblock_client_core::sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport};
 use superblock_testkit::link::{Link, LinkProfile};
 use superblock_wire::{NetworkFile, PeerAddress};
 

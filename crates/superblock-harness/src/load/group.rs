@@ -4,7 +4,7 @@ use std::{fmt::Display, ops::RangeInclusive, time::Duration};
 
 use anyhow::ensure;
 use serde::Deserialize;
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 use superblock_node::duration::deserialize_duration;
 use superblock_testkit::link::LinkProfile;
 

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use foldhash::HashMap;
 use superblock_checker::recording::{StreamEvent, get_unix_micros};
-use superblock_client::sync::{Action, ConnectionId, Input, StateMachine};
+use superblock_client_core::sync::{Action, ConnectionId, Input, StateMachine};
 use superblock_wire::{Request, Response, decode, message::ShortHash, relay::RelayRequest};
 
 use super::contacts::SyncTraffic;
@@ -168,7 +168,7 @@ mod tests {
     use std::sync::Arc;
 
     use superblock_checker::recording::Recorder;
-    use superblock_client::sync::Endpoint;
+    use superblock_client_core::sync::Endpoint;
     use superblock_proof::Update;
     use superblock_testkit::chains::build_history;
     use superblock_wire::encode;

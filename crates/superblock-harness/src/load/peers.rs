@@ -4,7 +4,7 @@ use std::{collections::HashMap, net::ToSocketAddrs, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use rand::Rng;
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 use superblock_wire::{
     Host, PeerAddress,
     relay::{KeyPrefix, shorten_key},

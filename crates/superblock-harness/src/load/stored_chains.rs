@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::RwLock;
 use rand::Rng;
 use superblock_chain::{ChainView, MemoryChain, ReadError};
-use superblock_client::sync::StoredChain;
+use superblock_client_core::sync::StoredChain;
 use superblock_proof::Prover;
 use superblock_testkit::{branch::mine_branch, chains::build_stored_chain};
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use superblock_chain::ChainView;
-use superblock_client::{Client, ClientOptions, Environment, SyncReport, sync::SyncOptions};
+use superblock_client::{Client, ClientOptions, Environment, SyncReport};
+use superblock_client_core::sync::SyncOptions;
 use superblock_store::StoreView;
 use superblock_testkit::{
     client_state::{OFFLINE_BLOCK_COUNT, write_client_state},

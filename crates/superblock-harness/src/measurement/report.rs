@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::Serialize;
-use superblock_client::{UndecidedReason, sync::HEADER_BUDGET};
+use superblock_client::UndecidedReason;
+use superblock_client_core::sync::HEADER_BUDGET;
 use superblock_testkit::{
     adversary::{Responsiveness, Strategy},
     table::format_markdown_table,

@@ -8,11 +8,8 @@ use std::{
 
 use rand::{Rng, seq::SliceRandom};
 use superblock_chain::Work;
-use superblock_client::{
-    Environment, PeerOutcome, UndecidedReason,
-    io::Session,
-    sync::{StoredChain, SyncOptions},
-};
+use superblock_client::{Environment, PeerOutcome, UndecidedReason, io::Session};
+use superblock_client_core::sync::{StoredChain, SyncOptions};
 use superblock_proof::{Proof, Prover};
 use superblock_testkit::{
     adversary::Responsiveness,

@@ -11,13 +11,13 @@ use std::{
 
 use anyhow::{Context, bail};
 use superblock_chain::{ChainView, Hash};
+use superblock_net::transport::{self, ByteCounter};
 use superblock_wire::{
     PeerAddress, Request, Response,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
     decode, encode,
     message::{MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, MAXIMUM_REQUEST_BYTES},
     relay::{MAXIMUM_RELAYED_PEERS, shorten_key},
-    transport::{self, ByteCounter},
 };
 use tokio::{
     net::{TcpSocket, UdpSocket},

@@ -9,13 +9,13 @@ use std::{
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 use superblock_chain::Parameters;
+use superblock_net::read_text_file;
 use superblock_node::duration::deserialize_duration;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, Fault, Strategy},
     generator::{HashRateSchedule, HistoryOptions},
     link::LinkProfile,
 };
-use superblock_wire::TextFile;
 use toml::Spanned;
 
 use super::{
@@ -172,7 +172,7 @@ impl NodeSettings {
 impl Scenario {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let file = TextFile::read(path)?;
+        let file = read_text_file(path)?;
         let scenario: Self = file.parse_toml()?;
         let describe_table = |name: &str| format!("{}, {name}", path.display());
         check_duration("duration", scenario.duration).with_context(|| describe_table("top level"))?;

@@ -4,11 +4,8 @@ use std::time::Duration;
 
 use superblock_chain::Hash;
 use superblock_client::{Environment, io::dial_tcp};
-use superblock_wire::{
-    PeerAddress, Request, encode,
-    message::MAXIMUM_MESSAGE_BYTES,
-    transport::{self, ByteCounter, TransportError},
-};
+use superblock_net::transport::{self, ByteCounter, TransportError};
+use superblock_wire::{PeerAddress, Request, encode, message::MAXIMUM_MESSAGE_BYTES};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     runtime::Handle,

@@ -7,15 +7,15 @@ use superblock_chain::{
     Hash, Transaction,
     payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_BYTES},
 };
+use superblock_net::{
+    dial,
+    transport::{self, ByteCounter},
+};
 use superblock_node::peer::{
     link::Link,
     protocol::{Announcement, Hello, MAXIMUM_BATCH_LENGTH, Message, PeerRequest, PeerResponse},
 };
-use superblock_wire::{
-    PeerAddress, Request, dial, encode,
-    message::MAXIMUM_MESSAGE_BYTES,
-    transport::{self, ByteCounter},
-};
+use superblock_wire::{PeerAddress, Request, encode, message::MAXIMUM_MESSAGE_BYTES};
 use tokio::{
     net::TcpStream,
     runtime::Runtime,

@@ -13,7 +13,8 @@ use std::{
 
 use parking_lot::Mutex;
 use superblock_chain::{BlockReference, Work};
-use superblock_wire::{PeerAddress, PublicKey, encode, transport::ByteCounter};
+use superblock_net::transport::ByteCounter;
+use superblock_wire::{PeerAddress, PublicKey, encode};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     time::{Instant, sleep, sleep_until},

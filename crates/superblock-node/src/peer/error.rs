@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_chain::{ValidationError, Work};
-use superblock_wire::transport::TransportError;
+use superblock_net::transport::TransportError;
 
 /// Data that no honest node sends. Its sender is banned.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]

@@ -7,10 +7,11 @@ use std::{
 };
 
 use superblock_chain::Hash;
-use superblock_wire::{
-    PeerAddress, PublicKey, Request, decode, dial, encode,
+use superblock_net::{
+    dial,
     transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
 };
+use superblock_wire::{PeerAddress, PublicKey, Request, decode, encode};
 use tokio::net::TcpStream;
 
 use super::{

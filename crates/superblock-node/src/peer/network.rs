@@ -8,10 +8,8 @@ use std::{
 
 use rand::seq::SliceRandom;
 use superblock_chain::ChainView;
-use superblock_wire::{
-    PeerAddress,
-    transport::{Connection, TransportError},
-};
+use superblock_net::transport::{Connection, TransportError};
+use superblock_wire::PeerAddress;
 use tokio::{
     sync::{mpsc, watch},
     task::{AbortHandle, JoinError, JoinSet},

@@ -7,11 +7,8 @@ use std::{collections::BTreeSet, error::Error, net::IpAddr, time::Duration};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
 use superblock_chain::ChainView;
-use superblock_wire::{
-    PeerAddress, Request, Response, decode, encode,
-    message::MAXIMUM_MESSAGE_BYTES,
-    transport::{self, ByteCounter, Connection},
-};
+use superblock_net::transport::{self, ByteCounter, Connection};
+use superblock_wire::{PeerAddress, Request, Response, decode, encode, message::MAXIMUM_MESSAGE_BYTES};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::{NodeHandle, blocking::run_blocking, peer::link::connect_from};

@@ -13,9 +13,10 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 pub(crate) use exchange::exchange_lists;
 use parking_lot::Mutex;
 use superblock_chain::Hash;
+use superblock_net::{FileAccess, read_bounded_file, write_atomically};
 use superblock_wire::{
-    FileAccess, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, SignedPeerList,
-    SigningKey, count_peers, read_bounded_file, write_atomically,
+    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, SignedPeerList, SigningKey,
+    count_peers,
 };
 
 /// The copies of the saved list in a data directory. A backup of `node.*` has the second, so that a restored

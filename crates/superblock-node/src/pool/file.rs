@@ -7,7 +7,8 @@ use std::{
 };
 
 use superblock_chain::{Hash, Transaction, payload};
-use superblock_wire::{FileError, decode, encode, read_bounded_file};
+use superblock_net::read_bounded_file;
+use superblock_wire::{FileError, decode, encode};
 
 use super::{
     TransactionPool, overflow::OverflowFiles, queues::count_entry_bytes, ranking::rank_entries,

@@ -8,8 +8,8 @@ use std::{
 };
 
 use superblock_chain::{ChainView, Transaction};
+use superblock_net::{FileAccess, write_atomically};
 use superblock_store::StoreError;
-use superblock_wire::{FileAccess, write_atomically};
 
 use super::{
     Origin, RankClass, SubmitError, TransactionPool,

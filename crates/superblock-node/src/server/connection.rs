@@ -8,11 +8,12 @@ use std::{
 };
 
 use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
+use superblock_net::transport::{ByteCounter, Connection, EncryptedRequest, TransportError};
 use superblock_wire::{
     MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, build_unknown_tip, encode_responses,
     message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, Response, SendRefusal, decode, encode},
+    noise::MAXIMUM_MESSAGE_LENGTH,
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
-    transport::{ByteCounter, Connection, EncryptedRequest, MAXIMUM_MESSAGE_LENGTH, TransportError},
 };
 use tokio::{net::TcpStream, time::timeout};
 

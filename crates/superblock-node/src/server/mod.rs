@@ -39,6 +39,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use overload::OverloadDetector;
 use superblock_chain::{ChainView, Hash};
 use superblock_wire::KeyPair;
 use tokio::{
@@ -66,7 +67,6 @@ pub use self::{
 };
 pub(crate) use self::{metrics::RequestCounts, monitor::ListStatus};
 use crate::{NodeHandle, blocking::run_blocking, descriptors::fit_client_count};
-pub use overload::OverloadDetector;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 

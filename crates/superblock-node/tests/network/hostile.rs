@@ -9,6 +9,10 @@ use std::{
 };
 
 use superblock_chain::{BlockTemplate, ChainState, Hash, MemoryChain, interlink::compute_content_hash};
+use superblock_net::{
+    dial::connect_tcp,
+    transport::{ByteCounter, connect},
+};
 use superblock_node::{
     MAXIMUM_CLOCK_DRIFT,
     peer::{
@@ -17,10 +21,7 @@ use superblock_node::{
     },
 };
 use superblock_testkit::generator::get_unix_time;
-use superblock_wire::{
-    Request, encode,
-    transport::{ByteCounter, connect},
-};
+use superblock_wire::{Request, encode};
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
 
@@ -243,7 +244,7 @@ async fn protocol_violations_are_penalized() {
 async fn hello_of_more_than_one_fragment_is_refused_before_it_ends() {
     let chain = create_chain(10, 0);
     let node = TestNode::start(&chain, &[]).await;
-    let (stream, request) = (node.address().connect_tcp().await.unwrap(), encode(&Request::JoinPeerNetwork));
+    let (stream, request) = (connect_tcp(node.address()).await.unwrap(), encode(&Request::JoinPeerNetwork));
     let (genesis_hash, counter) = (chain.state().consensus().genesis().hash, ByteCounter::default());
     let (mut connection, _) =
         connect(stream, &genesis_hash, &node.address().key, &request, 0, counter).await.unwrap();
@@ -259,7 +260,7 @@ async fn hello_of_more_than_one_fragment_is_refused() {
     for lengths in [&[FRAGMENT_LENGTH, 0][..], &[FRAGMENT_LENGTH; 18], &[FRAGMENT_LENGTH]] {
         let node = TestNode::start(&chain, &[]).await;
         let (stream, request) =
-            (node.address().connect_tcp().await.unwrap(), encode(&Request::JoinPeerNetwork));
+            (connect_tcp(node.address()).await.unwrap(), encode(&Request::JoinPeerNetwork));
         let (genesis_hash, counter) = (chain.state().consensus().genesis().hash, ByteCounter::default());
         let (mut connection, _) =
             connect(stream, &genesis_hash, &node.address().key, &request, 0, counter).await.unwrap();

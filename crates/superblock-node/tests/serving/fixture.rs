@@ -10,6 +10,10 @@ use std::{
 };
 
 use superblock_chain::{ChainState, ChainView, Consensus, MemoryChain, Parameters, Transaction, payload};
+use superblock_net::{
+    dial::connect_tcp,
+    transport::{self, ByteCounter, Connection, TransportError},
+};
 use superblock_node::{
     NodeHandle, NodeInbox, StorePublisher, http,
     server::{self, ServerLimits, ServerMetrics, ServerSockets, bind_listener},
@@ -17,9 +21,7 @@ use superblock_node::{
 use superblock_proof::Prover;
 use superblock_store::{Block, Limits, Store};
 use superblock_wire::{
-    KeyPair, PeerAddress, Request, Response, decode, encode,
-    message::MAXIMUM_MESSAGE_BYTES,
-    transport::{self, ByteCounter, Connection, TransportError},
+    KeyPair, PeerAddress, Request, Response, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
 };
 use tempfile::TempDir;
 use tokio::{net::TcpStream, task::JoinSet};
@@ -122,7 +124,7 @@ impl Fixture {
     }
 
     pub async fn connect_tcp(&self) -> TcpStream {
-        self.address.connect_tcp().await.unwrap()
+        connect_tcp(&self.address).await.unwrap()
     }
 
     /// Returns the connection and the first response to `first_request`.

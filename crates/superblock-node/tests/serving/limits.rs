@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
+use superblock_net::transport::Connection;
 use superblock_node::server::ServerLimits;
-use superblock_wire::{Request, encode, respond, transport::Connection};
+use superblock_wire::{Request, encode, respond};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpSocket,

@@ -3,12 +3,14 @@
 use std::{fs, path::Path};
 
 use superblock_chain::{Consensus, Hash, Parameters};
+use superblock_net::{
+    dial::connect_tcp,
+    transport::{self, ByteCounter, Connection},
+};
 use superblock_node::{AdoptListError, Node, NodeConfig, PeerConfig};
 use superblock_wire::{
     KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError,
-    Request, Response, SignedPeerList, decode, encode,
-    message::MAXIMUM_MESSAGE_BYTES,
-    transport::{self, ByteCounter, Connection},
+    Request, Response, SignedPeerList, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
 };
 
 use crate::fixture::*;
@@ -72,7 +74,7 @@ async fn request_list(node: &Node) -> (Connection, Option<Vec<u8>>) {
 
 async fn send_list_request(node: &Node, request: Request) -> (Connection, Option<Vec<u8>>) {
     let (stream, genesis_hash) =
-        (node.address().connect_tcp().await.unwrap(), create_network().genesis_hash());
+        (connect_tcp(node.address()).await.unwrap(), create_network().genesis_hash());
     let (key, request) = (node.address().key, encode(&request));
     let exchange = transport::connect(
         stream,

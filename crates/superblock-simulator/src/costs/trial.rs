@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use superblock_chain::{ChainView, Work};
-use superblock_client::sync::{StoredChain, SyncOptions, VerifiedChain};
+use superblock_client_core::sync::{StoredChain, SyncOptions, VerifiedChain};
 use superblock_proof::{BlockLocation, InclusionProof, Prover};
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, Fault, Strategy},

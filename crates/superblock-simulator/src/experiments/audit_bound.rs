@@ -7,7 +7,7 @@ use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
 use superblock_chain::{ChainView, Hash, MemoryChain, Work};
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 use superblock_proof::Prover;
 use superblock_testkit::{
     chains::{build_history, build_prover},

@@ -6,7 +6,7 @@ use indicatif::ProgressBar;
 use rand::{Rng, seq::SliceRandom};
 use rayon::prelude::*;
 use serde::Serialize;
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 
 use super::{
     hostile_pool::{ChainKind, HostilePool, SHORT_BLOCK_COUNT},

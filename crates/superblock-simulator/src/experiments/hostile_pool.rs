@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rayon::prelude::*;
-use superblock_client::sync::StoredChain;
+use superblock_client_core::sync::StoredChain;
 use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{AdversaryOptions, Fault, Strategy},

@@ -10,7 +10,7 @@ use rand::{
 use rayon::prelude::*;
 use serde::Serialize;
 use strum::VariantArray;
-use superblock_client::sync::UndecidedReason;
+use superblock_client_core::sync::UndecidedReason;
 use superblock_testkit::adversary::Strategy;
 
 use super::{

@@ -6,7 +6,7 @@ use indicatif::{HumanCount, ProgressBar};
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, Fault, Strategy, check_hash_share},
     chains::build_history,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
-use superblock_client::sync::HEADER_BUDGET;
+use superblock_client_core::sync::HEADER_BUDGET;
 use superblock_testkit::{percentile::compute_percentiles, table::format_markdown_table};
 
 use crate::{Classification, SyncRecord, phone::SyncRun};

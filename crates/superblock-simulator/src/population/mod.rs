@@ -12,7 +12,9 @@ use std::{
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use superblock_chain::BlockReference;
-use superblock_client::sync::{Action, ConnectionFailure, ConnectionId, Input, StateMachine, SyncMachine};
+use superblock_client_core::sync::{
+    Action, ConnectionFailure, ConnectionId, Input, StateMachine, SyncMachine,
+};
 
 use self::{
     node::Core,

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_client::sync::ConnectionId;
+use superblock_client_core::sync::ConnectionId;
 use superblock_testkit::adversary::Action;
 use superblock_wire::{
     Response,

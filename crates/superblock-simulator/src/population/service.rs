@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use superblock_client::sync::{ConnectionId, Endpoint};
+use superblock_client_core::sync::{ConnectionId, Endpoint};
 use superblock_testkit::adversary::{Action, RelayFault};
 use superblock_wire::{
     datagram::{DatagramReply, DatagramRequest, Nonce, set_overload_mark},

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use superblock_chain::{ChainView, MemoryChain};
-use superblock_client::sync::{PeerOutcome, UndecidedReason};
+use superblock_client_core::sync::{PeerOutcome, UndecidedReason};
 use superblock_proof::Prover;
 use superblock_simulator::{
     Classification, HonestFault, HonestFaultKind, MachinePlan, Oracle, PeerRecord, PeerRole, SimulatedPeer,

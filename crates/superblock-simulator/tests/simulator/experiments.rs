@@ -1,7 +1,7 @@
 //! Short runs of the experiments.
 
 use indicatif::ProgressBar;
-use superblock_client::sync::{HEADER_BUDGET, UndecidedReason};
+use superblock_client_core::sync::{HEADER_BUDGET, UndecidedReason};
 use superblock_simulator::{
     Classification, SimulatedPeer, SyncSetup,
     experiments::{

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use strum::VariantArray;
-use superblock_client::sync::PeerOutcome;
+use superblock_client_core::sync::PeerOutcome;
 use superblock_simulator::{PeerRecord, ReplyFilter, SimulatedPeer, SyncSetup};
 use superblock_testkit::{adversary::RelayFault, chains::build_history};
 

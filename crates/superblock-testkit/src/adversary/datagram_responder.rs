@@ -8,7 +8,7 @@ use std::{
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 use superblock_wire::{
     KeyPair,
     datagram::{DatagramRequest, DatagramResponder},

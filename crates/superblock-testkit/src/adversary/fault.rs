@@ -135,7 +135,7 @@ impl Fault {
             Self::Reset => vec![Action::Close],
             Self::Drip => vec![Action::Drip { message, chunk_length: 1, interval: DRIP_INTERVAL }],
             Self::Trickle => {
-                let frame_length = message.len() + superblock_wire::transport::HANDSHAKE_OVERHEAD;
+                let frame_length = message.len() + superblock_wire::noise::HANDSHAKE_OVERHEAD;
                 let chunk_length = frame_length.div_ceil(TRICKLE_PART_COUNT as usize);
                 let interval = context.delay / (TRICKLE_PART_COUNT * context.response_count);
                 vec![Action::Drip { message, chunk_length, interval }]

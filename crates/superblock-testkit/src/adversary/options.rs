@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_chain::ReadError;
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 
 use super::{DatagramFault, Fault, Strategy};
 

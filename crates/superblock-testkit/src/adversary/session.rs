@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use superblock_client::sync::SyncOptions;
+use superblock_client_core::sync::SyncOptions;
 use superblock_wire::{
     Request, RespondError, Response, SigningKey, StreamResponder, build_unknown_tip, encode,
     message::ShortHash,

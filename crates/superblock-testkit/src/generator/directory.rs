@@ -5,6 +5,7 @@ use std::{fs, path::Path, sync::mpsc, thread};
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use superblock_chain::{BlockReference, ChainView, Level};
+use superblock_net::StoredFile;
 use superblock_store::{Block, Store};
 use superblock_wire::NetworkFile;
 

@@ -8,6 +8,7 @@ use std::{
 };
 
 use superblock_chain::{ChainView, Hash, MemoryChain, ReadError};
+use superblock_net::transport::{ByteCounter, EncryptedRequest};
 use superblock_node::peer::{
     PeerError,
     link::Link,
@@ -17,11 +18,7 @@ use superblock_node::peer::{
     },
     respond_from_chain,
 };
-use superblock_wire::{
-    KeyPair, PeerAddress, PublicKey,
-    message::MAXIMUM_REQUEST_BYTES,
-    transport::{ByteCounter, EncryptedRequest},
-};
+use superblock_wire::{KeyPair, PeerAddress, PublicKey, message::MAXIMUM_REQUEST_BYTES};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{mpsc, watch},

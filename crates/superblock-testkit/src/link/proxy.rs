@@ -3,6 +3,7 @@
 use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
 
 use superblock_client::DatagramSocket;
+use superblock_net::dial::connect_tcp;
 use superblock_wire::{PeerAddress, datagram::MAXIMUM_DATAGRAM_SIZE};
 use tokio::{
     io::copy_bidirectional,
@@ -97,7 +98,7 @@ async fn forward_connection(
     extra_delay: Duration,
 ) -> io::Result<(u64, u64)> {
     stream.set_nodelay(true)?;
-    copy_bidirectional(&mut stream, &mut link.connect(target.connect_tcp(), extra_delay).await?).await
+    copy_bidirectional(&mut stream, &mut link.connect(connect_tcp(&target), extra_delay).await?).await
 }
 
 async fn poll_while_unblocked(future: impl Future, mut is_blocked: watch::Receiver<bool>) {
@@ -150,7 +151,7 @@ mod tests {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let target = PeerAddress::new(KeyPair::generate().public_key(), listener.local_addr()?);
         let proxy = LinkProxy::start(target, Link::new(LinkProfile::default(), 1), Duration::ZERO).await?;
-        let mut client = proxy.peer().connect_tcp().await?;
+        let mut client = connect_tcp(proxy.peer()).await?;
         let (mut server, _) = listener.accept().await?;
         proxy.set_blocked(true);
         client.write_u8(7).await?;

@@ -5,8 +5,8 @@ use superblock_chain::Hash;
 
 use crate::{
     Claim, ClaimDetails, KeyPair, KnownTip, PublicKey, SigningKey, encode,
+    noise::PROTOCOL_VERSION,
     nonce_tree::{Nonce, NoncePath, NonceTree},
-    transport::PROTOCOL_VERSION,
 };
 
 const MAXIMUM_DEPTH: usize = 5;

@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, bail};
+use superblock_net::{FileAccess, StoredFile, read_text_file, write_atomically};
 use superblock_node::{NodeHandle, Problem};
-use superblock_wire::{FileAccess, KeyPair, PublicKey, TextFile, write_atomically};
+use superblock_wire::{KeyPair, PublicKey};
 
 pub const DEFAULT_KEY_FILE_NAME: &str = "node.key";
 /// Holds the public key that last used a data directory.
@@ -84,6 +85,6 @@ impl Identity {
 
 /// Reads the file [`IDENTITY_FILE_NAME`] at `path`.
 pub fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
-    let file = TextFile::read(path)?;
+    let file = read_text_file(path)?;
     Ok(file.get_trimmed_text().parse().map_err(|cause| file.create_error(0..0, cause))?)
 }

@@ -8,8 +8,9 @@ use std::{
 
 use anyhow::Context;
 use serde::Deserialize;
+use superblock_net::{StoredFile, read_text_file};
 use superblock_node::{MinerConfig, NodeConfig, PeerConfig};
-use superblock_wire::{NetworkFile, PeerAddress, TextFile};
+use superblock_wire::{NetworkFile, PeerAddress};
 
 use super::logging::LogLevel;
 
@@ -73,7 +74,7 @@ pub struct Settings {
 impl Settings {
     /// Fills the unset flags from the file at `path`.
     fn merge_file(self, path: &Path) -> anyhow::Result<Self> {
-        let file: Self = TextFile::read(path)?.parse_toml()?;
+        let file: Self = read_text_file(path)?.parse_toml()?;
         let resolve_path = |value: Option<PathBuf>| Some(path.parent()?.join(value?));
         Ok(Self {
             network: self.network.or(resolve_path(file.network)),

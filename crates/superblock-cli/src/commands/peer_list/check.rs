@@ -11,6 +11,7 @@ use anyhow::ensure;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use superblock_client::{BlockId, BlockReference, BlockStatus, Client, ClientOptions, VerifiedTip};
+use superblock_net::StoredFile;
 use superblock_wire::{NetworkFile, PeerList, Request, Response, count_peers};
 
 use super::probe::{Finding, Machine, MachineReport, MachineStatus, Prober};

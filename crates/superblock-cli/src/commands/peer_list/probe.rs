@@ -7,12 +7,12 @@ use superblock_client::{
     BlockCheck, BlockId, BlockReference, BlockStatus, Client, ClientOptions, Environment, Hash,
     PaymentStatus, PeerOutcome, SyncReport, Transport, UndecidedReason,
 };
-use superblock_wire::{
-    Host, NetworkFile, PeerAddress, Request, Response, decode,
-    dial::{MAXIMUM_ADDRESSES_PER_NAME, get_system_resolver, has_route, resolve_host},
-    encode,
-    message::MAXIMUM_MESSAGE_BYTES,
+use superblock_net::{
+    dial::{MAXIMUM_ADDRESSES_PER_NAME, connect_tcp, get_system_resolver, has_route, resolve_host},
     transport::{self, ByteCounter},
+};
+use superblock_wire::{
+    Host, NetworkFile, PeerAddress, Request, Response, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
 };
 
 /// The most severe comes first.
@@ -171,7 +171,7 @@ impl Prober<'_> {
     pub(super) async fn send_request(&self, peer: &PeerAddress, request: Request) -> Option<Response> {
         let (genesis_hash, request) = (self.network.genesis_hash(), encode(&request));
         let exchange = async {
-            let (stream, counter) = (peer.connect_tcp().await.ok()?, ByteCounter::default());
+            let (stream, counter) = (connect_tcp(peer).await.ok()?, ByteCounter::default());
             let handshake = transport::connect(
                 stream,
                 &genesis_hash,

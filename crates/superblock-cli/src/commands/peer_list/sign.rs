@@ -8,9 +8,10 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
+use superblock_net::{FileAccess, StoredFile, read_text_file, write_atomically};
 use superblock_wire::{
-    FileAccess, KeyPair, KeyRotation, MAXIMUM_LIST_VERSION, NetworkFile, PeerAddress, PeerList,
-    PeerListError, SignedPeerList, SigningKey, TextFile, count_peers, write_atomically,
+    KeyPair, KeyRotation, MAXIMUM_LIST_VERSION, NetworkFile, PeerAddress, PeerList, PeerListError,
+    SignedPeerList, SigningKey, count_peers,
 };
 
 use crate::{
@@ -86,7 +87,7 @@ fn read_replaced_list(path: &Path) -> anyhow::Result<Option<SignedPeerList>> {
     if !fs::metadata(path).is_ok_and(|metadata| metadata.len() > 0) {
         return Ok(None);
     }
-    SignedPeerList::parse(TextFile::read(path)?.get_trimmed_text().as_bytes())
+    SignedPeerList::parse(read_text_file(path)?.get_trimmed_text().as_bytes())
         .map(Some)
         .with_context(|| format!("--output {} exists and is not a peer list", path.display()))
 }
@@ -174,7 +175,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
             find_network_file(&Vec::from_iter(earlier_keys.chain([key, unnamed_key_pair.signing_key()])))?
         }
     };
-    let file = TextFile::read(&network_path)?;
+    let file = read_text_file(&network_path)?;
     let (network, history) = (NetworkFile::parse(&file)?, PublisherHistory::parse(&file));
     let genesis_hash = network.genesis_hash();
     let version =

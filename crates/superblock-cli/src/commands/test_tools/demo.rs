@@ -9,7 +9,8 @@ use std::{
 use anyhow::Context;
 use indicatif::HumanCount;
 use serde_json::json;
-use superblock_client::{Client, ClientOptions, SyncReport, sync::SyncOptions};
+use superblock_client::{Client, ClientOptions, SyncReport};
+use superblock_client_core::sync::SyncOptions;
 use superblock_harness::devnet::{Devnet, DevnetOptions};
 use superblock_proof::Prover;
 use superblock_store::StoreView;

@@ -2,11 +2,12 @@
 
 use std::{net::SocketAddr, path::PathBuf};
 
+use superblock_net::{StoredFile, load_or_generate_key};
 use superblock_testkit::adversary::{
     AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, DatagramFault, Fault, HostileNodeOptions,
     Strategy, run_hostile_node,
 };
-use superblock_wire::{KeyPair, NetworkFile};
+use superblock_wire::NetworkFile;
 
 use crate::output::{ExitStatus, Output};
 
@@ -73,7 +74,7 @@ pub fn run(arguments: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
             ..AdversaryOptions::new(strategy, seed)
         },
         consensus: NetworkFile::load(&arguments.network)?.consensus,
-        key_pair: KeyPair::load_or_generate(&arguments.key_file)?,
+        key_pair: load_or_generate_key(&arguments.key_file)?,
         history_directory: arguments.history_directory,
         honest_directory: arguments.honest_directory,
         listen_address: arguments.listen,

@@ -16,6 +16,7 @@ use superblock_harness::{
         ClientGroup, Load, LoadOptions, LoadPeer, MetricsSampler, check_duration, check_range, fetch_metrics,
     },
 };
+use superblock_net::StoredFile;
 use superblock_node::duration::{DurationText, parse_duration};
 use superblock_store::StoreView;
 use superblock_testkit::{interrupt::Interrupt, link::LinkProfile};

@@ -5,10 +5,9 @@ use std::path::Path;
 use anyhow::ensure;
 use serde::Serialize;
 use superblock_chain::Hash;
+use superblock_net::{StoredFile, read_bounded_file, read_text_file};
 use superblock_node::PEER_LIST_FILE_NAMES;
-use superblock_wire::{
-    KeyPair, MAXIMUM_PEER_LIST_BYTES, PublicKey, SignedPeerList, TextFile, read_bounded_file,
-};
+use superblock_wire::{KeyPair, MAXIMUM_PEER_LIST_BYTES, PublicKey, SignedPeerList};
 
 use crate::commands::node::identity::{
     DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, read_public_key,
@@ -48,7 +47,7 @@ fn verify_saved_list(path: &Path, genesis_hash: &Hash) -> anyhow::Result<()> {
 }
 
 fn read_key_path(path: &Path) -> anyhow::Result<String> {
-    let text = TextFile::read(path)?.get_trimmed_text().to_owned();
+    let text = read_text_file(path)?.get_trimmed_text().to_owned();
     ensure!(text == DEFAULT_KEY_FILE_NAME || Path::new(&text).is_absolute(), "it does not name a key file");
     Ok(text)
 }

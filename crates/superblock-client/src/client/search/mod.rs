@@ -5,6 +5,11 @@ mod schedule;
 
 use rand::seq::SliceRandom;
 use superblock_chain::Hash;
+use superblock_client_core::{
+    Allowance,
+    query::{Query, Suspended},
+    sync::{Endpoint, VerifiedChain},
+};
 
 use self::{
     proofs::{Item, Proofs},
@@ -15,13 +20,7 @@ use super::{
     queries::{MAXIMUM_RESPONSE_BYTES, QUERY_TIMEOUT, Queries},
     search_results::SearchResults,
 };
-use crate::{
-    BlockId, BlockStatus, Payment, PeerOutcome,
-    environment::create_generator,
-    query::{Query, Suspended},
-    requests::Allowance,
-    sync::{Endpoint, VerifiedChain},
-};
+use crate::{BlockId, BlockStatus, Payment, PeerOutcome, environment::create_generator};
 
 /// The peers of [`SearchScope::Sample`].
 const SAMPLE_SIZE: usize = 3;

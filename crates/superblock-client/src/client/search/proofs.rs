@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use superblock_chain::{
     BlockReference, Consensus, Hash, Header, interlink::compute_content_hash, payload::compute_path_root,
 };
+use superblock_client_core::sync::VerifiedChain;
 use superblock_proof::{
     BlockLocation, InclusionProof, MAXIMUM_OPENED_BLOCKS, Opening, OpeningRequest, ProofHeader,
 };
@@ -18,7 +19,6 @@ use super::SearchScope;
 use crate::{
     Confirmation, Payment,
     client::search_results::{ProvenBlock, SearchResults},
-    sync::VerifiedChain,
 };
 
 /// What a search looks for.

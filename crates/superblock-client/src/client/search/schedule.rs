@@ -8,13 +8,13 @@ use std::{
     time::Duration,
 };
 
+use superblock_client_core::query::{Answer, ExchangeState, Exchanges, Query, QueryHandler};
 use superblock_wire::{Claim, Request, Response, encode, message::MAXIMUM_PENDING_IDS};
 
 use super::{
     SearchScope,
     proofs::{Item, Proofs},
 };
-use crate::query::{Answer, ExchangeState, Exchanges, Query, QueryHandler};
 
 /// The items of one batch. Its requests fit a node's limit per connection.
 const BATCH_LENGTH: usize = 256;

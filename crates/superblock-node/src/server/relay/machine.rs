@@ -12,10 +12,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use superblock_net::dial;
 use superblock_wire::{
     Claim, ClaimDetails,
     datagram::{Cookie, DatagramReply, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, SignedClaim, Tag},
-    dial,
 };
 use tokio::{
     net::UdpSocket,

@@ -8,10 +8,10 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use superblock_net::dial;
 use superblock_wire::{
     PeerAddress, PublicKey, SigningKey,
     datagram::{Nonce, PeerAuthenticator, SignedClaim},
-    dial,
 };
 use tokio::{
     sync::{Semaphore, watch},

@@ -8,10 +8,8 @@ use nix::libc::{
     BPF_X, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::SockFilter;
-use superblock_wire::{
-    datagram::{CLAIM_REQUEST, LOSS_BIT},
-    dial::PRIORITY_SEGMENT_BYTES,
-};
+use superblock_net::dial::PRIORITY_SEGMENT_BYTES;
+use superblock_wire::datagram::{CLAIM_REQUEST, LOSS_BIT};
 
 use super::sampling::{PRIORITY_SHIFT, PacketKind, SourceFilter};
 

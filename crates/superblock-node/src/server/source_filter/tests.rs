@@ -240,7 +240,7 @@ mod kernel {
         attach_filters((&listener).into(), &[create_filter(PacketKind::Syn, "127.0.0.1", 0.004)]).unwrap();
         for _ in 0..16 {
             let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-            socket.set_tcp_mss(superblock_wire::dial::PRIORITY_SEGMENT_BYTES).unwrap();
+            socket.set_tcp_mss(superblock_net::dial::PRIORITY_SEGMENT_BYTES).unwrap();
             socket.connect_timeout(&listener.local_addr().unwrap().into(), Duration::from_secs(20)).unwrap();
         }
     }

@@ -2,11 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use superblock_wire::{
-    KeyPair, decode,
-    message::MAXIMUM_REQUEST_BYTES,
-    transport::{self, ByteCounter, Connection},
-};
+use superblock_net::transport::{self, ByteCounter, Connection};
+use superblock_wire::{KeyPair, decode, message::MAXIMUM_REQUEST_BYTES};
 use tokio::{
     net::TcpStream,
     time::{Instant, sleep, sleep_until, timeout},

@@ -122,7 +122,7 @@ fn an_unknown_tip_comes_with_an_ever_heavier_claim_whose_proof_verifies() {
 
 #[test]
 fn late_responses_meet_the_clients_timeouts() {
-    let options = superblock_client::sync::SyncOptions::default();
+    let options = superblock_client_core::sync::SyncOptions::default();
     for adversary in build_adversaries(Strategy::Stall).chain(build_adversaries(Strategy::StallingRival)) {
         let requests = [Request::Ancestry { stored_height: 100 }, Request::Ancestry { stored_height: 200 }];
         let actions = start_session(&adversary).respond(&build_batch(Some(adversary.tip()), &requests));

@@ -30,11 +30,10 @@ pub use options::{SyncOptions, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 pub use report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
 use superblock_chain::{Consensus, Hash};
-pub(crate) use superblock_verifier::SUSPENSION_THRESHOLD;
 pub use superblock_verifier::{
     CLOCK_POLL_INTERVAL, Candidate, ConnectionFailure, Endpoint, HEADER_BUDGET, MAXIMUM_ASKED_PEERS,
-    RememberedAudit, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain, compute_mean_difficulty,
-    find_stable_tip,
+    RememberedAudit, SUSPENSION_THRESHOLD, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain,
+    compute_mean_difficulty, find_stable_tip,
 };
 use superblock_verifier::{Evidence, Missing, PeerIndex, StandingClaim, TipIndex, Verifier, Window};
 
@@ -50,7 +49,7 @@ pub use crate::{
 };
 
 /// The timeouts that end a suspended sync. A whole pass over the driver's sockets lies between two of them.
-pub(crate) const DRAIN_TIMEOUT_COUNT: u8 = 2;
+pub const DRAIN_TIMEOUT_COUNT: u8 = 2;
 
 /// A plan's cost grows with the square of the open requests, and their failures with their number. So beyond this many,
 /// the inputs of each [`BATCH_INTERVAL`] share one plan.
@@ -104,7 +103,7 @@ impl SyncMachine {
     }
 
     /// Like [`Self::new`], for a sync that shares the `budget` of its call.
-    pub(crate) fn new_with_budget(
+    pub fn new_with_budget(
         consensus: Consensus,
         options: SyncOptions,
         candidates: Vec<Candidate>,
@@ -151,7 +150,7 @@ impl SyncMachine {
 
     /// Adds the `claims` of an earlier sync of the same call, and draws its first `drawn_count` peers again. This must
     /// precede the first input.
-    pub(crate) fn inherit_evidence(&mut self, claims: &[StandingClaim], drawn_count: usize) {
+    pub fn inherit_evidence(&mut self, claims: &[StandingClaim], drawn_count: usize) {
         let verifier = &mut self.state.verifier;
         claims.iter().for_each(|claim| verifier.inherit_claim(claim));
         while verifier.evidence().list_drawn_peers().count() < drawn_count && verifier.draw_peer().is_some() {
@@ -162,17 +161,17 @@ impl SyncMachine {
     }
 
     /// Records that the current list lacks the candidate at `peer`.
-    pub(crate) fn mark_delisted(&mut self, peer: usize) {
+    pub fn mark_delisted(&mut self, peer: usize) {
         self.state.verifier.mark_delisted(PeerIndex(peer));
     }
 
     /// Records that the machines of the candidate at `peer` are unknown until an [`Input::ReplicaCount`].
-    pub(crate) fn mark_unresolved(&mut self, peer: usize) {
+    pub fn mark_unresolved(&mut self, peer: usize) {
         self.state.verifier.mark_unresolved(PeerIndex(peer));
     }
 
     /// Handles a `datagram` that arrives after the outcome. Returns whether it has brought a new claim or known tip.
-    pub(crate) fn add_late_datagram(&mut self, datagram: &[u8]) -> bool {
+    pub fn add_late_datagram(&mut self, datagram: &[u8]) -> bool {
         let count_facts = |state: &SyncState| {
             state.evidence().claims().iter().map(|claim| 1 + claim.known_tips.len()).sum::<usize>()
         };
@@ -183,7 +182,7 @@ impl SyncMachine {
 
     /// Returns whether the present evidence permits the adoption of `tip`, given that the blocks with `extension_hashes`
     /// extend it by at most k blocks.
-    pub(crate) fn permits_adoption(&self, tip: TipIndex, extension_hashes: &[Hash]) -> bool {
+    pub fn permits_adoption(&self, tip: TipIndex, extension_hashes: &[Hash]) -> bool {
         let evidence = self.evidence();
         match (evidence.check_adoption(tip, self.state.get_unix_time()), evidence.get_tip(tip).proof()) {
             (Err(Missing::Comparison(rivals)), Some(proof)) => {
@@ -194,7 +193,8 @@ impl SyncMachine {
         }
     }
 
-    pub(crate) fn evidence(&self) -> &Evidence {
+    /// Returns what the sync has learned.
+    pub fn evidence(&self) -> &Evidence {
         self.state.evidence()
     }
 

@@ -4,8 +4,7 @@ mod draw;
 mod memory;
 
 pub use draw::draw_peers;
-pub(crate) use memory::FaultRecord;
-pub use memory::PeerMemory;
+pub use memory::{FaultRecord, PeerMemory};
 
 #[cfg(test)]
 mod tests;

@@ -5,9 +5,10 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
+use superblock_wire::noise::{LENGTH_PREFIX_SIZE, MAXIMUM_MESSAGE_LENGTH};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadHalf, WriteHalf};
 
-use super::{LENGTH_PREFIX_SIZE, MAXIMUM_MESSAGE_LENGTH, TransportError};
+use super::TransportError;
 
 /// The least that one read asks for, so that a short frame and its prefix cost one system call.
 const READ_AHEAD_LENGTH: usize = 512;

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use snow::{HandshakeState, StatelessTransportState};
+use superblock_wire::noise::MESSAGE_OVERHEAD;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
 };
 
 use super::{
-    ByteCounter, MESSAGE_OVERHEAD, TransportError,
+    ByteCounter, TransportError,
     frame::{FrameReader, FrameWriter, FramedStream, append_frame},
 };
 

@@ -1,9 +1,12 @@
 use std::{fs, path::Path};
 
 use superblock_chain::{Consensus, Parameters};
+use superblock_net::{StoredFile, load_or_generate_key};
 use superblock_wire::{FileError, KeyPair, NetworkFile, PeerAddress, TextFile};
 
-use crate::fixture::create_key_pair;
+fn create_key_pair(byte: u8) -> KeyPair {
+    KeyPair::from_private_key([byte; 32])
+}
 
 fn create_peer_text(endpoint: &str) -> String {
     format!("{}@{endpoint}", "ab".repeat(32))
@@ -95,15 +98,15 @@ fn network_file_errors_name_the_file_the_line_and_the_cause() {
 fn a_key_file_is_private_and_never_replaced() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("node.key");
-    let public_key = KeyPair::load_or_generate(&path).unwrap().public_key();
+    let public_key = load_or_generate_key(&path).unwrap().public_key();
     #[cfg(unix)]
     assert_eq!(std::os::unix::fs::MetadataExt::mode(&fs::metadata(&path).unwrap()) & 0o777, 0o600);
     assert!(KeyPair::generate().save(&path).is_err());
     fs::write(&path, fs::read_to_string(&path).unwrap().to_uppercase().replace('\n', "\r\n")).unwrap();
-    assert_eq!(KeyPair::load_or_generate(&path).unwrap().public_key(), public_key);
+    assert_eq!(load_or_generate_key(&path).unwrap().public_key(), public_key);
 
     fs::write(&path, "abcd").unwrap();
-    assert!(KeyPair::load_or_generate(&path).unwrap_err().to_string().contains("64 hexadecimal digits"));
+    assert!(load_or_generate_key(&path).unwrap_err().to_string().contains("64 hexadecimal digits"));
     assert_eq!(fs::read_to_string(&path).unwrap(), "abcd");
 }
 
@@ -140,7 +143,7 @@ fn a_network_file_may_omit_the_publisher_and_the_reference_difficulty_but_not_se
 fn saved_file_keeps_its_mode_and_its_link() {
     use std::os::unix::fs::{PermissionsExt, symlink};
 
-    use superblock_wire::{FileAccess, write_atomically};
+    use superblock_net::{FileAccess, write_atomically};
 
     let directory = tempfile::tempdir().unwrap();
     let [link, target, cycle] = ["link", "target", "cycle"].map(|name| directory.path().join(name));

@@ -5,7 +5,7 @@ use superblock_wire::{Claim, Request, Response};
 use super::{Answer, Exchanges, Query, QueryHandler};
 
 /// What follows a response.
-pub(crate) enum Step {
+pub enum Step {
     /// The same peer gets another request, with a new timeout.
     Ask(Request),
     /// This peer is done.
@@ -14,10 +14,12 @@ pub(crate) enum Step {
     FinishAll,
 }
 
-pub(crate) struct SimpleHandler<F> {
-    pub(crate) queries: Vec<Query>,
+/// Sends `queries`, and passes each response to `on_response`.
+pub struct SimpleHandler<F> {
+    /// The exchanges to open at the start.
+    pub queries: Vec<Query>,
     /// Takes the peer, the claim for which it answered, and its response.
-    pub(crate) on_response: F,
+    pub on_response: F,
 }
 
 impl<F: FnMut(usize, &Claim, Response) -> Step> QueryHandler for SimpleHandler<F> {

@@ -20,7 +20,7 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use budget::{Allowance, Traffic, TrafficBudget};
+pub use budget::{Allowance, Traffic, TrafficBudget};
 pub use interface::{Action, ConnectionId, Input, StateMachine};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{ConnectionFailure, Endpoint, RequestId, Timeouts};

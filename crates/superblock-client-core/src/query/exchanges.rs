@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use rand::Rng;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Hash, Transaction};
 use superblock_verifier::{Endpoint, LinkClock, RequestId, TimeLimit};
 use superblock_wire::{
@@ -16,7 +16,6 @@ use super::{
     protocol::{Attempt, Reply, Round, RoundProtocol, Stage},
 };
 use crate::{
-    environment::{create_generator, draw_seed},
     requests::{Allowance, Carrier, ConnectionId, DatagramForm, Input, RequestTable, TrafficBudget},
     sync::{Candidate, ConnectionFailure},
 };
@@ -30,30 +29,34 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
 /// The start of the exchange with one peer.
 #[derive(Clone)]
-pub(crate) struct Query {
+pub struct Query {
     /// The machine to try first.
-    pub(crate) endpoint: Endpoint,
+    pub endpoint: Endpoint,
     /// The tip to answer for. A peer that does not serve it answers for its own.
-    pub(crate) tip: Option<Hash>,
+    pub tip: Option<Hash>,
     /// Without it, the exchange is idle once it has the peer's claim.
-    pub(crate) request: Option<Request>,
+    pub request: Option<Request>,
 }
 
+/// The limits of one [`QueryMachine`](super::QueryMachine).
 #[derive(Clone, Copy)]
-pub(crate) struct QueryLimits {
+pub struct QueryLimits {
     /// The time for one round of requests, reconnects included, while the link is idle.
-    pub(crate) timeout: Duration,
+    pub timeout: Duration,
     /// The limit on the whole machine.
-    pub(crate) deadline: Duration,
-    pub(crate) response_bytes: usize,
+    pub deadline: Duration,
+    /// The size limit of a response whose request implies none.
+    pub response_bytes: usize,
 }
 
+/// The state of the exchange with one peer.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ExchangeState {
+pub enum ExchangeState {
     /// The peer owes its claim or a response.
     Busy,
     /// With the claim for which it answers.
     Idle(Claim),
+    /// The last round has timed out.
     TimedOut,
     /// It was never opened, the handler closed it, or the peer failed.
     Closed,
@@ -75,7 +78,7 @@ struct Exchange {
 }
 
 /// All times are link times.
-pub(crate) struct Exchanges {
+pub struct Exchanges {
     pub(super) table: RequestTable,
     protocol: RoundProtocol,
     exchanges: BTreeMap<usize, Exchange>,
@@ -83,18 +86,24 @@ pub(crate) struct Exchanges {
     limits: QueryLimits,
     last_reply_time: Option<Duration>,
     timer: Duration,
+    /// Draws the nonces.
+    generator: StdRng,
 }
 
 /// The methods for a handler.
 impl Exchanges {
-    pub(crate) fn new(
+    /// Creates no exchange yet. `seed` determines the nonces, so no peer may be able to predict it.
+    pub fn new(
         candidates: Vec<Candidate>,
         limits: QueryLimits,
         budget: TrafficBudget,
         allowance: Allowance,
+        seed: [u8; 32],
     ) -> Self {
+        let mut generator = StdRng::from_seed(seed);
         Self {
-            table: RequestTable::new(draw_seed(), budget, allowance),
+            table: RequestTable::new(generator.random(), budget, allowance),
+            generator,
             protocol: RoundProtocol { response_bytes: limits.response_bytes, ..RoundProtocol::default() },
             exchanges: BTreeMap::new(),
             candidates,
@@ -104,18 +113,19 @@ impl Exchanges {
         }
     }
 
-    pub(crate) fn get_time(&self) -> Duration {
+    /// Returns the link time.
+    pub fn get_time(&self) -> Duration {
         self.protocol.timeouts.clock().now()
     }
 
     /// Returns the time at which a round that starts now is late.
-    pub(crate) fn get_hedge_time(&self) -> Duration {
+    pub fn get_hedge_time(&self) -> Duration {
         let round_trip = self.protocol.timeouts.round_trip().unwrap_or_default();
         self.get_time() + (self.limits.timeout / HEDGES_PER_TIMEOUT).max(2 * round_trip)
     }
 
     /// Returns the time for a round without an upload.
-    pub(crate) fn get_timeout(&self) -> Duration {
+    pub fn get_timeout(&self) -> Duration {
         self.limits.timeout
     }
 
@@ -125,48 +135,50 @@ impl Exchanges {
     }
 
     /// Makes the handler advance at `time` at the latest. Each input clears the timer.
-    pub(crate) fn set_timer(&mut self, time: Duration) {
+    pub fn set_timer(&mut self, time: Duration) {
         self.timer = self.timer.min(time);
     }
 
-    pub(crate) fn get_state(&self, peer: usize) -> ExchangeState {
+    /// Returns the state of the exchange with `peer`.
+    pub fn get_state(&self, peer: usize) -> ExchangeState {
         self.exchanges.get(&peer).map_or(ExchangeState::Closed, |exchange| exchange.state)
     }
 
-    pub(crate) fn open(&mut self, Query { endpoint, tip, request }: Query) {
+    /// Starts an exchange over Noise.
+    pub fn open(&mut self, Query { endpoint, tip, request }: Query) {
         let round = Round { tip, requests: request.into_iter().collect(), ..Round::default() };
         self.start_round(endpoint, Carrier::Stream, round);
     }
 
     /// Asks for a claim with one datagram per machine. Only the deadline ends the wait.
-    pub(crate) fn open_by_datagram(&mut self, endpoint: Endpoint) {
+    pub fn open_by_datagram(&mut self, endpoint: Endpoint) {
         self.start_round(endpoint, Carrier::Datagram, Round::default());
     }
 
     /// Asks for a claim and the known tips over Noise.
-    pub(crate) fn open_with_known_tips(&mut self, endpoint: Endpoint) {
+    pub fn open_with_known_tips(&mut self, endpoint: Endpoint) {
         self.start_round(endpoint, Carrier::Stream, Round { requests_known_tips: true, ..Round::default() });
     }
 
     /// Returns the known tips in the answers to [`Self::open_with_known_tips`].
-    pub(crate) fn get_known_tips(&self) -> &[KnownTip] {
+    pub fn get_known_tips(&self) -> &[KnownTip] {
         &self.protocol.known_tips
     }
 
     /// Returns the unverified answer to [`Self::open_by_datagram`], with the nonce that it must sign.
-    pub(crate) fn get_signed_claim(&self) -> Option<&(SignedClaim, Nonce)> {
+    pub fn get_signed_claim(&self) -> Option<&(SignedClaim, Nonce)> {
         self.protocol.signed_claim.as_ref()
     }
 
     /// Starts a round of `requests` to the idle `peer`.
-    pub(crate) fn start_requests(&mut self, peer: usize, requests: Vec<Request>) {
+    pub fn start_requests(&mut self, peer: usize, requests: Vec<Request>) {
         let round =
             Round { tip: self.protocol.rounds[&peer].tip, requests: requests.into(), ..Round::default() };
         self.start_round(self.exchanges[&peer].endpoint, Carrier::Stream, round);
     }
 
     /// Starts a round in which the idle `peer` gets `transactions`, with `upload_duration` more time.
-    pub(crate) fn offer_transactions(
+    pub fn offer_transactions(
         &mut self,
         peer: usize,
         transactions: &[Transaction],
@@ -182,11 +194,13 @@ impl Exchanges {
         self.start_round(self.exchanges[&peer].endpoint, Carrier::Stream, round);
     }
 
-    pub(crate) fn close(&mut self, peer: usize) {
+    /// Ends the exchange with `peer`.
+    pub fn close(&mut self, peer: usize) {
         self.end_round(peer, ExchangeState::Closed);
     }
 
-    pub(crate) fn close_all(&mut self) {
+    /// Ends every exchange.
+    pub fn close_all(&mut self) {
         self.cancel_attempts(|_, _| true);
         self.exchanges.clear();
     }
@@ -227,7 +241,7 @@ impl Exchanges {
         };
         let carrier = exchange.carrier;
         let form = (carrier == Carrier::Datagram)
-            .then(|| DatagramForm { nonce: mark_nonce(create_generator().random()), data: None });
+            .then(|| DatagramForm { nonce: mark_nonce(self.generator.random()), data: None });
         let limit = TimeLimit { window: timeout, attempt_duration: timeout };
         let id = self.protocol.timeouts.open_request(endpoint, limit, form.is_some());
         self.protocol.attempts.insert(id, attempt);

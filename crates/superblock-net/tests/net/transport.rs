@@ -4,12 +4,10 @@ use std::sync::{
 };
 
 use superblock_chain::Hash;
+use superblock_net::transport::{ByteCounter, Connection, TransportError, accept, connect};
 use superblock_wire::{
     KeyPair, PublicKey,
-    transport::{
-        ByteCounter, Connection, HANDSHAKE_OVERHEAD, MAXIMUM_MESSAGE_LENGTH, MESSAGE_OVERHEAD,
-        PROTOCOL_VERSION, TransportError, accept, connect,
-    },
+    noise::{HANDSHAKE_OVERHEAD, MAXIMUM_MESSAGE_LENGTH, MESSAGE_OVERHEAD, PROTOCOL_VERSION},
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 

@@ -15,16 +15,17 @@ const PACKETS_PER_ITEM: usize = 4;
 
 /// An amount of outgoing traffic.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Traffic {
+pub struct Traffic {
     pub(crate) packet_count: usize,
     pub(crate) connect_count: usize,
 }
 
 impl Traffic {
     /// A connect with a short request.
-    pub(crate) const HANDSHAKE: Self = Self { packet_count: 1, connect_count: 1 };
+    pub const HANDSHAKE: Self = Self { packet_count: 1, connect_count: 1 };
 
-    pub(crate) fn from_datagrams(packet_count: usize) -> Self {
+    /// Returns the traffic of `packet_count` datagrams.
+    pub fn from_datagrams(packet_count: usize) -> Self {
         Self { packet_count, connect_count: 0 }
     }
 
@@ -44,7 +45,7 @@ pub(super) fn count_stream_bytes(messages: &[Vec<u8>], is_new_connection: bool) 
 
 /// A part of the budget, which no other part can use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Allowance {
+pub enum Allowance {
     /// The single requests of syncs, and their repeats after a backoff.
     SingleRequests,
     /// The transmissions that a sync needs to time a machine out.
@@ -92,7 +93,7 @@ struct Usage {
 
 /// The budget of one call. Its clones share it.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct TrafficBudget(Arc<Mutex<Usage>>);
+pub struct TrafficBudget(Arc<Mutex<Usage>>);
 
 impl TrafficBudget {
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
@@ -100,7 +101,7 @@ impl TrafficBudget {
     }
 
     /// Deducts `traffic` from `allowance`. Returns false, and deducts nothing, if that would exceed its limit.
-    pub(crate) fn deduct_traffic(&self, allowance: Allowance, traffic: Traffic) -> bool {
+    pub fn deduct_traffic(&self, allowance: Allowance, traffic: Traffic) -> bool {
         let mut usage = self.lock_usage();
         let (limit, used) = (
             allowance.get_limit(usage.item_count, usage.has_new_list),
@@ -120,17 +121,17 @@ impl TrafficBudget {
     }
 
     /// Returns whether `allowance` has denied a transmission.
-    pub(crate) fn is_exhausted(&self, allowance: Allowance) -> bool {
+    pub fn is_exhausted(&self, allowance: Allowance) -> bool {
         self.lock_usage().is_exhausted[allowance as usize]
     }
 
     /// Records that the call has fetched a newer peer list. Only the first one adds to the budget.
-    pub(crate) fn record_new_list(&self) {
+    pub fn record_new_list(&self) {
         self.lock_usage().has_new_list = true;
     }
 
     /// Records that the call asks about `item_count` payments and blocks. A restart that repeats them adds nothing.
-    pub(crate) fn record_item_count(&self, item_count: usize) {
+    pub fn record_item_count(&self, item_count: usize) {
         let mut usage = self.lock_usage();
         usage.item_count = usage.item_count.max(item_count);
     }

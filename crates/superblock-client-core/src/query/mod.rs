@@ -9,8 +9,8 @@ mod simple;
 
 use std::time::Duration;
 
-pub(crate) use exchanges::{ExchangeState, Exchanges, Query, QueryLimits};
-pub(crate) use simple::{SimpleHandler, Step};
+pub use exchanges::{ExchangeState, Exchanges, Query, QueryLimits};
+pub use simple::{SimpleHandler, Step};
 use superblock_wire::{Claim, Request, Response};
 
 use crate::{
@@ -19,16 +19,20 @@ use crate::{
 };
 
 /// One authenticated response.
-pub(crate) struct Answer {
-    pub(crate) peer: usize,
+pub struct Answer {
+    /// The index of the candidate that answered.
+    pub peer: usize,
     /// The claim for which the peer answered.
-    pub(crate) claim: Claim,
-    pub(crate) request: Request,
-    pub(crate) response: Response,
+    pub claim: Claim,
+    /// The request that `response` answers.
+    pub request: Request,
+    /// The response.
+    pub response: Response,
 }
 
 /// The subject of the queries.
-pub(crate) trait QueryHandler {
+pub trait QueryHandler {
+    /// Handles one response.
     fn handle_answer(&mut self, exchanges: &mut Exchanges, answer: Answer);
 
     /// Runs at the start and after each input. The queries end when it leaves no exchange busy.
@@ -40,10 +44,10 @@ pub(crate) trait QueryHandler {
 
 /// The process did not run for so long that the sync's tip is no longer fresh.
 #[derive(Debug)]
-pub(crate) struct Suspended;
+pub struct Suspended;
 
 /// Runs a [`QueryHandler`]. The outcome is the number of round trips.
-pub(crate) struct QueryMachine<'a, H> {
+pub struct QueryMachine<'a, H> {
     exchanges: Exchanges,
     handler: &'a mut H,
     /// The timeouts since a suspension was noticed.
@@ -51,7 +55,8 @@ pub(crate) struct QueryMachine<'a, H> {
 }
 
 impl<'a, H: QueryHandler> QueryMachine<'a, H> {
-    pub(crate) fn new(exchanges: Exchanges, handler: &'a mut H) -> Self {
+    /// Starts the queries of `handler`.
+    pub fn new(exchanges: Exchanges, handler: &'a mut H) -> Self {
         let mut machine = Self { exchanges, handler, drain_timeout_count: 0 };
         machine.advance();
         machine

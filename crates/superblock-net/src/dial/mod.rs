@@ -25,12 +25,11 @@ pub use lookup::{
     MissingFamily, PartialLookup, Resolver, get_exhaustive_resolver, get_system_resolver, invalidate_lookups,
     is_temporary_lookup_failure,
 };
+use superblock_wire::{Host, PeerAddress};
 use tokio::{
     net::{TcpSocket, TcpStream},
     time::timeout,
 };
-
-use crate::{Host, PeerAddress};
 
 /// Further addresses of one name are ignored.
 pub const MAXIMUM_ADDRESSES_PER_NAME: usize = 8;
@@ -189,13 +188,11 @@ async fn race_attempts<T, F: Future<Output = io::Result<T>>>(
     }
 }
 
+/// Resolves the host of `address` and opens a TCP connection with Nagle's algorithm off.
+pub async fn connect_tcp(address: &PeerAddress) -> io::Result<TcpStream> {
+    let addresses = resolve_host(&get_system_resolver(), &address.host, address.port).await?;
+    connect_first(&addresses, |_| Ok(())).await
+}
+
 #[cfg(test)]
 mod tests;
-
-impl PeerAddress {
-    /// Resolves the host and opens a TCP connection with Nagle's algorithm off.
-    pub async fn connect_tcp(&self) -> io::Result<TcpStream> {
-        let addresses = resolve_host(&get_system_resolver(), &self.host, self.port).await?;
-        connect_first(&addresses, |_| Ok(())).await
-    }
-}

@@ -15,20 +15,22 @@ const LIST_RETRY_SECONDS: u64 = 15 * 60;
 
 /// One fault of a peer. Only time clears it: a peer that could clear it by answering would alternate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FaultRecord {
+pub struct FaultRecord {
     /// Whether the peer only failed to answer, as an honest one can.
-    pub(crate) is_silence: bool,
-    pub(crate) unix_time: u64,
-    pub(crate) day_count: u8,
+    pub is_silence: bool,
+    /// When it was recorded.
+    pub unix_time: u64,
+    /// How long it lasts.
+    pub day_count: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PeerRecord {
+pub struct PeerRecord {
     /// Learned over Noise, because the list lacks it or has a wrong one.
-    pub(crate) signing_key: Option<SigningKey>,
+    pub signing_key: Option<SigningKey>,
     /// When the peer named a newer list and did not deliver it.
-    pub(crate) list_failure_time: Option<u64>,
-    pub(crate) sync_fault: Option<FaultRecord>,
+    pub list_failure_time: Option<u64>,
+    pub sync_fault: Option<FaultRecord>,
     /// The peer did not answer a request about a payment. This has no effect on syncs.
     payment_fault: Option<FaultRecord>,
 }
@@ -87,7 +89,7 @@ impl PeerMemory {
 
     /// Returns the indexes of the `candidates` that recently failed in a call about payments, or in a sync
     /// unless `has_answered` holds for the index.
-    pub(crate) fn list_unreliable_peers(
+    pub fn list_unreliable_peers(
         &self,
         candidates: &[Candidate],
         unix_time: u64,
@@ -115,37 +117,44 @@ impl PeerMemory {
         ranked.into_iter().take(candidates.len() * 2 / 5).map(|(.., index)| index).collect()
     }
 
-    pub(crate) fn get_record(&mut self, key: PublicKey) -> &mut PeerRecord {
+    /// Returns the record of `key`, which is created if necessary.
+    pub fn get_record(&mut self, key: PublicKey) -> &mut PeerRecord {
         self.0.entry(key).or_default()
     }
 
-    pub(crate) fn record_sync_fault(&mut self, key: PublicKey, fault: PeerFault, unix_time: u64) {
+    /// Records that `key` had `fault` in a sync.
+    pub fn record_sync_fault(&mut self, key: PublicKey, fault: PeerFault, unix_time: u64) {
         update_fault(&mut self.get_record(key).sync_fault, fault == PeerFault::Silence, unix_time);
     }
 
-    pub(crate) fn record_payment_fault(&mut self, key: PublicKey, unix_time: u64) {
+    /// Records that `key` did not answer a request about a payment.
+    pub fn record_payment_fault(&mut self, key: PublicKey, unix_time: u64) {
         update_fault(&mut self.get_record(key).payment_fault, true, unix_time);
     }
 
-    pub(crate) fn has_list_failure(&self, key: &PublicKey, unix_time: u64) -> bool {
+    /// Returns whether `key` has failed to deliver a list within the last day.
+    pub fn has_list_failure(&self, key: &PublicKey, unix_time: u64) -> bool {
         self.get_list_failure_time(key).is_some_and(|time| is_within_days(time, unix_time, 1))
     }
 
-    pub(crate) fn get_list_failure_time(&self, key: &PublicKey) -> Option<u64> {
+    /// Returns the time at which `key` last failed to deliver a list.
+    pub fn get_list_failure_time(&self, key: &PublicKey) -> Option<u64> {
         self.0.get(key)?.list_failure_time
     }
 
-    pub(crate) fn is_list_retry_due(&self, unix_time: u64) -> bool {
+    /// Returns whether a source that has failed to deliver a list can be asked again.
+    pub fn is_list_retry_due(&self, unix_time: u64) -> bool {
         let mut times = self.0.values().filter_map(|record| record.list_failure_time);
         times.all(|time| time.abs_diff(unix_time) >= LIST_RETRY_SECONDS)
     }
 
-    pub(crate) fn record_list_failure(&mut self, key: PublicKey, unix_time: u64) {
+    /// Records that `key` named a newer list and did not deliver it.
+    pub fn record_list_failure(&mut self, key: PublicKey, unix_time: u64) {
         self.get_record(key).list_failure_time = Some(unix_time);
     }
 
     /// Drops the empty records, and those of keys that are no longer listed.
-    pub(crate) fn prune_records(&mut self, is_listed: impl Fn(&PublicKey) -> bool) {
+    pub fn prune_records(&mut self, is_listed: impl Fn(&PublicKey) -> bool) {
         self.0.retain(|key, record| *record != PeerRecord::default() && is_listed(key));
     }
 }

@@ -1,40 +1,24 @@
 //! The two handshake messages.
 
-use snow::{Builder, HandshakeState};
+use snow::HandshakeState;
 use superblock_chain::Hash;
+use superblock_wire::{
+    KeyPair, PublicKey,
+    noise::{HANDSHAKE_OVERHEAD, Role, create_handshake},
+};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
 };
 
 use super::{
-    ByteCounter, Connection, HANDSHAKE_OVERHEAD, PROTOCOL_VERSION, TransportError,
+    ByteCounter, Connection, TransportError,
     frame::{FramedStream, append_frame},
 };
-use crate::{KeyPair, PublicKey};
 
-const NOISE_PROTOCOL: &str = "Noise_NK_25519_ChaChaPoly_SHA256";
 /// All that a server sends if it cannot decrypt message 1. It is no whole length prefix, so a client of an earlier release sees
 /// only a closed connection, and not the foreign reply of a captive portal.
 const REFUSAL_BYTES: [u8; 1] = [0xff];
-
-enum Role<'a> {
-    Client { server_key: &'a PublicKey },
-    Server { key_pair: &'a KeyPair },
-}
-
-fn build_handshake(genesis_hash: &Hash, role: Role<'_>) -> Result<HandshakeState, snow::Error> {
-    let prologue = [b"superblock".as_slice(), &[PROTOCOL_VERSION], &genesis_hash.0].concat();
-    let resolver = super::resolver::Resolver::new(match role {
-        Role::Client { .. } => None,
-        Role::Server { key_pair } => Some(key_pair),
-    });
-    let builder = Builder::with_resolver(NOISE_PROTOCOL.parse()?, Box::new(resolver)).prologue(&prologue)?;
-    match role {
-        Role::Client { server_key } => builder.remote_public_key(&server_key.0)?.build_initiator(),
-        Role::Server { key_pair } => builder.local_private_key(key_pair.private_key())?.build_responder(),
-    }
-}
 
 /// A stream whose handshake is in progress.
 struct Handshake<S> {
@@ -45,9 +29,7 @@ struct Handshake<S> {
 
 impl<S: AsyncRead + AsyncWrite> Handshake<S> {
     fn new(stream: FramedStream<S>, genesis_hash: &Hash, role: Role<'_>) -> Self {
-        let state =
-            build_handshake(genesis_hash, role).expect("the protocol name and key sizes are constant");
-        Self { state: Box::new(state), stream }
+        Self { state: Box::new(create_handshake(genesis_hash, role)), stream }
     }
 
     fn take_message(&mut self) -> Result<Vec<u8>, TransportError> {

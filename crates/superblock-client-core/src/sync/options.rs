@@ -98,7 +98,7 @@ impl SyncOptions {
     pub const MINIMUM_SUPPORTER_COUNT: usize = Policy::MINIMUM_SUPPORTER_COUNT;
 
     /// Returns the number of answers after which a send or a search for a payment stops waiting for unreliable peers.
-    pub(crate) fn get_query_quorum(&self) -> usize {
+    pub fn get_query_quorum(&self) -> usize {
         let configured_count = if self.to_policy().allows_overruling() { self.supporter_count } else { 0 };
         configured_count.max(Self::MINIMUM_SUPPORTER_COUNT)
     }

@@ -6,7 +6,7 @@ use std::{
     },
 };
 
-use superblock_wire::{FileAccess, write_atomically};
+use superblock_net::{FileAccess, write_atomically};
 
 #[test]
 fn a_special_file_is_not_replaced() {

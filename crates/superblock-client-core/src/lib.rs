@@ -1,0 +1,11 @@
+//! The light client's state machines. They have no runtime, socket, file or clock: a driver passes them the time, a
+//! random seed and each [`Input`], and performs each [`Action`].
+//!
+//! Wallets use `superblock-client`. This crate's API can change in any release.
+
+pub mod peers;
+pub mod query;
+mod requests;
+pub mod sync;
+
+pub use requests::{Action, Allowance, ConnectionId, Input, StateMachine, Traffic, TrafficBudget};

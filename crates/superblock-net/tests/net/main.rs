@@ -1,0 +1,6 @@
+//! Tests of the crate's public API.
+
+#[cfg(unix)]
+mod atomic_file;
+mod files;
+mod transport;
