@@ -1,4 +1,7 @@
 //! Durable, atomic file replacement.
+//!
+//! It needs only an exclusive create, `fsync` and `rename`. Network shares, FUSE mounts and sandboxes can refuse
+//! `chmod`, `chown`, hard links, `RENAME_NOREPLACE` and the flush of a directory.
 
 use std::{
     fs,
@@ -18,8 +21,18 @@ pub enum FileAccess {
     Public,
 }
 
+impl FileAccess {
+    /// Returns the Unix permission bits before the umask.
+    pub fn to_mode(self) -> u16 {
+        match self {
+            Self::Private => 0o600,
+            Self::Public => 0o666,
+        }
+    }
+}
+
 /// Replaces the file at `path` with `contents` and flushes it. A reader, even after a crash, sees
-/// either the old contents or the new ones. An existing file keeps its mode, and its owner and group
+/// either the old contents or the new ones. An existing file keeps its mode, owner and group
 /// as far as the process may set them. A symbolic link keeps pointing to it. Only a regular file is replaced.
 pub fn write_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
     let path = &follow_links(path)?;
@@ -29,8 +42,21 @@ pub fn write_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io:
 
 /// Like [`write_atomically`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
 pub(crate) fn create_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
-    write_temporary_file(path, contents, access)?.persist_noclobber(path)?;
+    match write_temporary_file(path, contents, access)?.persist_noclobber(path) {
+        // Without `RENAME_NOREPLACE` and hard links, an empty file reserves the name.
+        Err(refusal) if is_refused_operation(&refusal.error) => {
+            fs::File::create_new(path)?;
+            refusal.file.persist(path).inspect_err(|_| drop(fs::remove_file(path)))?
+        }
+        result => result?,
+    };
     flush_directory(get_directory(path))
+}
+
+/// Returns whether `error` says that the file system lacks or forbids an operation, so that no retry would succeed.
+pub fn is_refused_operation(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    matches!(error.kind(), InvalidInput | PermissionDenied | Unsupported)
 }
 
 fn write_temporary_file(
@@ -39,11 +65,12 @@ fn write_temporary_file(
     access: FileAccess,
 ) -> io::Result<tempfile::NamedTempFile> {
     let mut builder = tempfile::Builder::new();
+    // If `chmod` is refused, the new file is no more readable than the one that it replaces.
     #[cfg(unix)]
-    builder.permissions(std::os::unix::fs::PermissionsExt::from_mode(match access {
-        FileAccess::Private => 0o600,
-        FileAccess::Public => 0o666,
-    }));
+    builder.permissions(fs::metadata(path).map_or_else(
+        |_| std::os::unix::fs::PermissionsExt::from_mode(access.to_mode().into()),
+        |metadata| metadata.permissions(),
+    ));
     let mut file = builder.tempfile_in(get_directory(path))?;
     copy_file_access(path, file.as_file())?;
     file.write_all(contents)?;
@@ -51,8 +78,8 @@ fn write_temporary_file(
     Ok(file)
 }
 
-/// Gives `file` the mode of the file at `path`, if that exists, and its owner and group as far as the process
-/// may set them.
+/// Gives `file` the mode, the owner and the group of the file at `path`, if that exists, as far as the process and the
+/// file system permit. A private `file` must therefore be private from its creation.
 pub fn copy_file_access(path: &Path, file: &fs::File) -> io::Result<()> {
     let metadata = match fs::metadata(path) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(()),
@@ -60,7 +87,7 @@ pub fn copy_file_access(path: &Path, file: &fs::File) -> io::Result<()> {
     };
     #[cfg(unix)]
     copy_ownership(&metadata, file);
-    file.set_permissions(metadata.permissions())
+    ignore_refusal(file.set_permissions(metadata.permissions()))
 }
 
 /// Only a member may set the group, and only root the owner. Any other process keeps its own.
@@ -75,8 +102,13 @@ fn get_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn flush_directory(directory: &Path) -> io::Result<()> {
-    if cfg!(unix) { fs::File::open(directory)?.sync_all() } else { Ok(()) }
+fn ignore_refusal(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if is_refused_operation(&error) { Ok(()) } else { Err(error) })
+}
+
+/// Makes the entries of `directory` durable, if the process can read it and its file system can flush a directory.
+pub fn flush_directory(directory: &Path) -> io::Result<()> {
+    ignore_refusal(fs::File::open(directory).and_then(|directory| directory.sync_all()))
 }
 
 /// Returns the file that `path` names through any symbolic links, even if it does not exist yet.

@@ -7,6 +7,8 @@ mod demo;
 mod deployment;
 mod devnet;
 #[cfg(target_os = "linux")]
+mod file_systems;
+#[cfg(target_os = "linux")]
 mod full_disks;
 mod generate;
 mod hostile_node;
@@ -22,6 +24,8 @@ mod peer_list;
 mod peer_list_check;
 mod pool_floods;
 mod released_files;
+#[cfg(target_os = "linux")]
+mod restrictions;
 mod scenario;
 mod simulate;
 mod support;

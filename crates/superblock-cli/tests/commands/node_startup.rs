@@ -4,14 +4,14 @@
 #![expect(unsafe_code, reason = "seccomp and ptrace have no safe wrappers")]
 
 use std::{
-    io,
     os::unix::process::{CommandExt, ExitStatusExt},
     process::{Command, Stdio},
 };
 
-use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_long, c_ulong};
-
-use crate::support::{Process, Workspace};
+use crate::{
+    restrictions::{add_seccomp_filter, check_return_value},
+    support::{Process, Workspace},
+};
 
 fn build_node_command(workspace: &Workspace) -> Command {
     workspace.run_json("generate --blocks 100 --output-directory history", 0);
@@ -20,30 +20,6 @@ fn build_node_command(workspace: &Workspace) -> Command {
     );
     command.stdout(Stdio::piped());
     command
-}
-
-fn check_return_value(value: c_long) -> io::Result<()> {
-    if value < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
-}
-
-/// Makes `command` run under a seccomp filter that answers `system_call` with `action`.
-fn add_seccomp_filter(command: &mut Command, system_call: c_long, action: u32) -> &mut Command {
-    let mut instructions = [
-        (BPF_LD | BPF_W | BPF_ABS, 0, 0),
-        (BPF_JMP | BPF_JEQ, 1, system_call as u32),
-        (BPF_RET, 0, action),
-        (BPF_RET, 0, libc::SECCOMP_RET_ALLOW),
-    ]
-    .map(|(code, jf, k)| libc::sock_filter { code: code as u16, jt: 0, jf, k });
-    let install_filter = move || {
-        rustix::thread::set_no_new_privs(true)?;
-        let program = libc::sock_fprog { len: instructions.len() as u16, filter: instructions.as_mut_ptr() };
-        let mode = c_ulong::from(libc::SECCOMP_MODE_FILTER);
-        // SAFETY: `program` and `instructions` outlive the call.
-        check_return_value(unsafe { libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const program) }.into())
-    };
-    // SAFETY: `install_filter` makes only system calls.
-    unsafe { command.pre_exec(install_filter) }
 }
 
 #[test]
