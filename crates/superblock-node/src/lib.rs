@@ -5,6 +5,7 @@
 
 mod blocking;
 mod chain_service;
+pub mod claim_audit;
 mod clock;
 mod config;
 mod descriptors;

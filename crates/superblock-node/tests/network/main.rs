@@ -1,6 +1,7 @@
 //! Full nodes on loopback sockets, among honest and hostile peers.
 
 mod catching_up;
+mod claim_audit;
 mod damage;
 mod disk_bounds;
 mod fixture;

@@ -1,10 +1,13 @@
 //! A peer with one fixed script, whose steps panic on failure.
 
+use std::sync::Arc;
+
 use superblock_chain::MemoryChain;
 use superblock_node::peer::{
     link::Link,
     protocol::{PeerRequest, PeerResponse},
 };
+use superblock_proof::Prover;
 use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
 use superblock_wire::PeerAddress;
 use tokio::time::timeout;
@@ -21,6 +24,12 @@ impl ScriptedPeer {
 
     pub fn inflate_claim(self) -> Self {
         Self(self.0.inflate_claim())
+    }
+
+    /// Answers audits from `prover`.
+    pub fn set_prover(mut self, prover: Arc<Prover>) -> Self {
+        self.0.prover = Some(prover);
+        self
     }
 
     pub fn filter_responses(

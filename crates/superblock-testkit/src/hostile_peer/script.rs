@@ -18,7 +18,10 @@ use superblock_node::peer::{
     },
     respond_from_chain,
 };
-use superblock_wire::{KeyPair, PeerAddress, PublicKey, message::MAXIMUM_REQUEST_BYTES};
+use superblock_proof::Prover;
+use superblock_wire::{
+    KeyPair, PeerAddress, PublicKey, Request, StreamResponder, decode, message::MAXIMUM_REQUEST_BYTES,
+};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{mpsc, watch},
@@ -38,6 +41,8 @@ pub struct PeerScript {
     pub announcement: Announcement,
     /// If set, every `Hello` is full of new keys at this socket.
     pub gossiped_socket: Option<SocketAddr>,
+    /// If set, it answers the client protocol, and so audits. Otherwise such connections are closed.
+    pub prover: Option<Arc<Prover>>,
     filter: Arc<ResponseFilter>,
 }
 
@@ -48,6 +53,7 @@ impl PeerScript {
             chain: Arc::new(chain.clone()),
             announcement: Announcement::read(chain, SyncStatus::Ready)?,
             gossiped_socket: None,
+            prover: None,
             filter: Arc::new(|_, response| Some(response)),
         })
     }
@@ -135,8 +141,18 @@ impl ScriptPlayer {
     async fn serve_stream(self, stream: TcpStream, key_pair: KeyPair) -> Result<(), PeerError> {
         let request =
             EncryptedRequest::receive(stream, MAXIMUM_REQUEST_BYTES, ByteCounter::default()).await?;
-        let (incoming, _) = request.decrypt(&self.get_genesis_hash(), &key_pair).await?;
-        self.run_session(self.exchange_hello(incoming.respond(&[[]]).await?.into()).await?).await
+        let (incoming, request) = request.decrypt(&self.get_genesis_hash(), &key_pair).await?;
+        if matches!(decode(&request), Ok(Request::JoinPeerNetwork)) {
+            return self.run_session(self.exchange_hello(incoming.respond(&[[]]).await?.into()).await?).await;
+        }
+        let Some(prover) = self.0.borrow().prover.clone() else { return Ok(()) };
+        let mut responder = StreamResponder::new(key_pair.signing_key());
+        let mut respond = |request: &[u8]| responder.respond(&prover, request).unwrap_or_default();
+        let mut connection = incoming.respond(&respond(&request)).await?;
+        loop {
+            let request = connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?;
+            connection.writer.write_messages(&respond(&request)).await?;
+        }
     }
 
     /// Answers requests and announces each new script. Keepalive messages are echoed, so that only a
