@@ -45,7 +45,7 @@ pub fn check_network_file(bytes: &[u8]) {
 pub(crate) fn create_peer_list() -> PeerList {
     let peers = ["127.0.0.1", "[::1]", "node.example"]
         .map(|host| format!("{}@{host}:7400", KEY_PAIR.format_public_keys()));
-    PeerList { version: 7, peers: peers.iter().map(|peer| peer.parse().unwrap()).collect() }
+    PeerList::new(7, peers.iter().map(|peer| peer.parse().unwrap()).collect())
 }
 
 /// Returns that list unnamed, named, and signed by the publisher's successor.

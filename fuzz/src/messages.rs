@@ -32,7 +32,7 @@ pub(crate) const NONCE: [u8; 16] = [9; 16];
 /// A node answers or refuses every request, alone or in a batch, and its answers decode.
 pub fn check_request(bytes: &[u8]) {
     let Some(request) = decode_checked::<Request>(bytes) else { return };
-    for message in StreamResponder::new(KEY_PAIR.signing_key()).respond(&*HONEST, bytes).unwrap_or_default() {
+    for message in StreamResponder::new(KEY_PAIR.clone()).respond(&*HONEST, bytes).unwrap_or_default() {
         match (decode(&message).unwrap(), &request) {
             (Response::Segment { segment, .. }, _) => drop(segment.decode(&CONSENSUS).unwrap()),
             (Response::Inclusion(Some(_)), Request::Inclusion { id, .. }) => {

@@ -64,7 +64,7 @@ fn add_message_seeds(add_seed: AddSeed) {
     }
     for request in requests {
         add_seed("request", &encode(&request));
-        StreamResponder::new(KEY_PAIR.signing_key())
+        StreamResponder::new(KEY_PAIR.clone())
             .respond(&*HONEST, &encode(&request))
             .unwrap()
             .iter()

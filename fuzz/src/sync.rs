@@ -77,7 +77,7 @@ pub fn check_sync(bytes: &[u8]) {
                     let peer = connection.endpoint.peer;
                     let responder = responders
                         .entry((peer, connection.serial))
-                        .or_insert_with(|| StreamResponder::new(KEY_PAIRS[peer].signing_key()));
+                        .or_insert_with(|| StreamResponder::new(KEY_PAIRS[peer].clone()));
                     let messages = responder.respond(provers[peer], &request);
                     assert!(messages.is_ok() || peer != honest_index, "{messages:?}");
                     (peer, Some(connection), messages.unwrap_or_default())

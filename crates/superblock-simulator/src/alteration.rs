@@ -182,7 +182,7 @@ impl SimulatedPeer {
             _ if context.now < start => actions,
             DatagramRequest::Claim { .. } => remove_datagram_data(actions),
             DatagramRequest::Data { .. } | DatagramRequest::Query { .. } => Vec::new(),
-            DatagramRequest::Relay { .. } => actions,
+            _ => actions,
         });
         peer.alter_responses(move |context, request, actions| match request {
             _ if context.now < start => actions,

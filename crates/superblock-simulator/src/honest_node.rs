@@ -59,7 +59,7 @@ impl SimulatedPeer {
         Self::new(
             move |context| {
                 let (get_source, mut responder) =
-                    (get_source.clone(), StreamResponder::new(context.key_pair.signing_key()));
+                    (get_source.clone(), StreamResponder::new(context.key_pair.clone()));
                 Box::new(move |context, request| {
                     match responder.respond(&get_source(context), &encode(request)) {
                         Ok(messages) => messages.into_iter().map(Action::Send).collect(),

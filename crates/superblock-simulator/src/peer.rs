@@ -124,7 +124,7 @@ impl SimulatedPeer {
         let peer = Self::new(
             move |context| {
                 let mut session =
-                    Session::new(stream_adversary.clone(), context.key_pair.signing_key(), context.seed);
+                    Session::new(stream_adversary.clone(), context.key_pair.clone(), context.seed);
                 Box::new(move |_, request| session.respond(request))
             },
             move |context, datagram| {

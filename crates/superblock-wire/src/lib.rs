@@ -4,7 +4,9 @@
 //! Nothing here performs I/O. On the honest node's side, a [`StreamResponder`] and a
 //! [`DatagramResponder`](datagram::DatagramResponder) answer from a [`TipSource`].
 
+mod attestation;
 mod claim;
+mod complaint;
 pub mod datagram;
 mod encoding;
 mod key;
@@ -18,12 +20,18 @@ mod peer_address;
 mod peer_list;
 pub mod relay;
 mod responder;
+mod roles;
 mod signature_cache;
 mod stream_responder;
 mod text_file;
 mod tip_source;
 mod toml_text;
 
+pub use attestation::{
+    Attestation, Challenge, MAXIMUM_MARK_COUNT, MAXIMUM_RELAYED_ATTESTATIONS_BYTES, Marks,
+    RelayedAttestations, SignedAttestation,
+};
+pub use complaint::{Complaint, NonceSeed};
 pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
 pub use known_tip::{KnownTip, MARKED_DETAILS_REQUEST, MAXIMUM_KNOWN_TIPS_BYTES, ProcessId, mark_nonce};
 pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};
@@ -34,6 +42,7 @@ pub use peer_list::{
     KeyRotation, MAXIMUM_LIST_VERSION, MAXIMUM_PEER_LIST_BYTES, PeerList, PeerListError, SignedPeerList,
 };
 pub use responder::{RespondError, build_claim, build_details, build_responses, encode_responses, respond};
+pub use roles::{MAXIMUM_MONITOR_COUNT, RoleError, Roles};
 pub use signature_cache::enable_signature_cache;
 pub use stream_responder::{StreamResponder, build_unknown_tip};
 pub use text_file::{FileError, TextFile};

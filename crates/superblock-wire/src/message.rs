@@ -8,7 +8,8 @@ use superblock_chain::Hash;
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Segment};
 
 use crate::{
-    KnownTip, SigningKey,
+    Complaint, KnownTip, RelayedAttestations, SigningKey,
+    datagram::{Nonce, SignedClaim},
     relay::{RelayRequest, RelayedClaims},
 };
 pub use crate::{
@@ -25,6 +26,8 @@ pub const MAXIMUM_MESSAGE_BYTES: usize = 60_000;
 pub const MAXIMUM_REQUEST_BYTES: usize = 2048;
 /// The size limit of an encoded [`Response::Claim`].
 pub const MAXIMUM_CLAIM_BYTES: usize = 160;
+/// The size limit of an encoded [`Response::SignedClaim`].
+pub const MAXIMUM_SIGNED_CLAIM_BYTES: usize = SignedClaim::MAXIMUM_SIZE + 2;
 /// The most headers in one response to [`Request::Proof`]. It bounds what a wrong response costs.
 pub const SEGMENT_HEADER_LIMIT: usize = 48;
 /// The most headers in the response to [`Request::Update`].
@@ -101,6 +104,26 @@ pub enum Request {
     },
     /// Answered by [`Response::RelayedClaims`].
     Relay(RelayRequest),
+    /// Like [`Self::NamedPeerList`], with the list's [`Roles`](crate::Roles), which release 0.4.0 cannot read.
+    PeerListWithRoles,
+    /// Answered by [`Response::Attestations`], for at most [`MAXIMUM_MONITOR_COUNT`](crate::MAXIMUM_MONITOR_COUNT) monitors.
+    Attest(RelayRequest),
+    /// Answered by [`Response::SignedClaim`] for the node's current tip, whichever tip the connection has selected.
+    SignedClaim {
+        /// Fresh for each request.
+        nonce: Nonce,
+    },
+    /// Like a [`Self::Batch`] with a tip, but an unknown tip is answered like [`Self::SignedClaim`].
+    SignedBatch {
+        /// Fresh for each request.
+        nonce: Nonce,
+        /// The tip to select.
+        tip: ShortHash,
+        /// As in a batch.
+        requests: Vec<Vec<u8>>,
+    },
+    /// To a monitor. Answered like [`Self::Details`].
+    Complaint(Box<Complaint>),
 }
 
 /// A node's message.
@@ -153,6 +176,15 @@ pub enum Response {
         /// The tips with more work than the connection's, and the entry with the node's [`ProcessId`](crate::ProcessId).
         known_tips: Vec<KnownTip>,
     },
+    /// The attestations that the node has fetched from the named monitors.
+    Attestations(RelayedAttestations),
+    /// The node's current tip.
+    SignedClaim {
+        /// The claim. Its signature covers `known_tips`.
+        signed: SignedClaim,
+        /// The argument of [`SignedClaim::with_known_tips`].
+        known_tips: Vec<KnownTip>,
+    },
 }
 
 /// Why a node refused a transaction.
@@ -182,8 +214,20 @@ impl SendRefusal {
 /// Returns a [`Request::Batch`] with the first of the encoded `requests` and as many more as fit
 /// in one request, and removes those from `requests`, which must not be empty.
 pub fn encode_batch(tip: Option<ShortHash>, requests: &mut Vec<Vec<u8>>) -> Vec<u8> {
-    let encode_first = |count: usize| encode(&Request::Batch { tip, requests: requests[..count].to_vec() });
+    encode_longest_batch(requests, |requests| Request::Batch { tip, requests })
+}
+
+/// Like [`encode_batch`], for a [`Request::SignedBatch`].
+pub fn encode_signed_batch(nonce: Nonce, tip: ShortHash, requests: &mut Vec<Vec<u8>>) -> Vec<u8> {
+    encode_longest_batch(requests, |requests| Request::SignedBatch { nonce, tip, requests })
+}
+
+fn encode_longest_batch(
+    requests: &mut Vec<Vec<u8>>,
+    create_batch: impl Fn(Vec<Vec<u8>>) -> Request,
+) -> Vec<u8> {
+    let encode_first = |count: usize| encode(&create_batch(requests[..count].to_vec()));
     let counts = 2..=requests.len().min(MAXIMUM_BATCH_LENGTH);
     let count = counts.take_while(|count| encode_first(*count).len() <= MAXIMUM_REQUEST_BYTES).last();
-    encode(&Request::Batch { tip, requests: requests.drain(..count.unwrap_or(1)).collect() })
+    encode(&create_batch(requests.drain(..count.unwrap_or(1)).collect()))
 }

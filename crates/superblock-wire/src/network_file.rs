@@ -7,7 +7,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use superblock_chain::{ChainView, Consensus, Hash, Parameters, ReadError, Work};
 use toml::Spanned;
 
-use crate::{FileError, MAXIMUM_LIST_VERSION, PeerAddress, SigningKey, TextFile};
+use crate::{FileError, MAXIMUM_LIST_VERSION, PeerAddress, PeerList, Roles, SigningKey, TextFile};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -27,6 +27,8 @@ pub struct NetworkFile {
     pub minimum_list_version: u64,
     /// The address book.
     pub peers: Vec<PeerAddress>,
+    /// The monitors and entries.
+    pub roles: Roles,
 }
 
 /// Parsed first, so that a newer file is refused for its version and not for an unknown key.
@@ -51,6 +53,7 @@ struct Fields {
     #[serde(default)]
     peers: Vec<PeerAddress>,
     parameters: Spanned<Parameters>,
+    roles: Option<Spanned<Roles>>,
 }
 
 impl NetworkFile {
@@ -63,12 +66,18 @@ impl NetworkFile {
             publisher: None,
             minimum_list_version: 0,
             peers: Vec::new(),
+            roles: Roles::default(),
         }
     }
 
     /// Returns the hash of the genesis block, which identifies the network.
     pub fn genesis_hash(&self) -> Hash {
         self.consensus.genesis().hash
+    }
+
+    /// Returns its peers and roles, as the list with version 0.
+    pub fn to_peer_list(&self) -> PeerList {
+        PeerList { version: 0, peers: self.peers.clone(), roles: self.roles.clone() }
     }
 
     /// Raises `minimum_work` to that of the block of `view` at `height`, and takes
@@ -100,6 +109,7 @@ impl NetworkFile {
             minimum_list_version,
             peers,
             parameters,
+            roles,
             ..
         } = file.parse_toml()?;
         let parameters_span = parameters.span();
@@ -121,7 +131,19 @@ impl NetworkFile {
             }
             version => version.map_or(0, Spanned::into_inner),
         };
-        Ok(Self { consensus, minimum_work, reference_difficulty, publisher, minimum_list_version, peers })
+        if let Some(roles) = &roles {
+            roles.get_ref().check(&peers).map_err(|cause| file.create_error(roles.span(), cause))?;
+        }
+        let roles = roles.map(Spanned::into_inner).unwrap_or_default();
+        Ok(Self {
+            consensus,
+            minimum_work,
+            reference_difficulty,
+            publisher,
+            minimum_list_version,
+            peers,
+            roles,
+        })
     }
 
     /// Returns the text of the file.
@@ -137,6 +159,8 @@ impl NetworkFile {
                 .then(|| Spanned::new(0..0, self.minimum_list_version)),
             peers: self.peers.clone(),
             parameters: Spanned::new(0..0, self.consensus.parameters().clone()),
+            // Release 0.4.0 refuses a file with this table.
+            roles: (!self.roles.is_empty()).then(|| Spanned::new(0..0, self.roles.clone())),
         };
         toml::to_string_pretty(&fields).expect("validated parameters fit TOML's integers")
     }

@@ -2,14 +2,18 @@
 //!
 //! A *named* list (format 2) is an *unnamed* one (format 1) with a `[network]` table, whose signature covers
 //! the genesis hash and every other value. Release 0.3.0 reads only unnamed lists.
+//!
+//! A list with a `[roles]` table (format 3) has a commitment to that table in place of the unnamed list's signature. So release
+//! 0.4.0, which rejects the table, verifies the list without it, and every later release notices if it was removed.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 use superblock_chain::Hash;
 
 use crate::{
-    KeyPair, PeerAddress, SigningKey, encode,
+    KeyPair, PeerAddress, RoleError, Roles, SigningKey, encode,
     text_file::find_line_number,
     toml_text::{TomlError, parse_toml},
 };
@@ -22,6 +26,8 @@ pub const MAXIMUM_LIST_VERSION: u64 = i64::MAX as u64;
 const MAXIMUM_ROTATION_COUNT: usize = 32;
 const UNNAMED_LIST_DOMAIN: &[u8] = b"superblock peer list\0";
 const NAMED_LIST_DOMAIN: &[u8] = b"superblock named peer list\0";
+/// The first half of a commitment to the roles. No signature begins with it.
+const ROLES_MARKER: &[u8; 32] = b"superblock commitment to roles\0\0";
 const ROTATION_DOMAIN: &[u8] = b"superblock publisher rotation\0";
 
 /// The peers that replace those of the network file.
@@ -31,6 +37,8 @@ pub struct PeerList {
     pub version: u64,
     /// At least one peer.
     pub peers: Vec<PeerAddress>,
+    /// The monitors and entries.
+    pub roles: Roles,
 }
 
 /// The bytes are not a list of this publisher and network.
@@ -58,6 +66,10 @@ pub enum PeerListError {
     TooManyRotations(usize),
     #[error("the publisher key {0} was retired by a rotation, and cannot be used again")]
     RetiredKey(SigningKey),
+    #[error(transparent)]
+    Roles(#[from] RoleError),
+    #[error("the peer list lacks the monitors and entries that its publisher has signed, or has others")]
+    WrongRoles,
 }
 
 /// A retired key's signature on the key that follows it.
@@ -87,9 +99,11 @@ struct NetworkTable {
 pub struct SignedPeerList {
     version: u64,
     peers: Vec<PeerAddress>,
-    /// The signature of the unnamed list.
+    /// The signature of the unnamed list, or the commitment to `roles`.
     #[serde(with = "hex")]
     signature: [u8; 64],
+    #[serde(default, skip_serializing_if = "Roles::is_empty")]
+    roles: Roles,
     network: Option<NetworkTable>,
 }
 
@@ -99,6 +113,12 @@ fn encode_rotation_message(genesis_hash: &Hash, previous_key: &SigningKey, next_
 
 fn encode_unnamed_message(version: u64, peers: &[PeerAddress]) -> Vec<u8> {
     [UNNAMED_LIST_DOMAIN, &encode(&(version, peers))].concat()
+}
+
+fn compute_commitment(roles: &Roles) -> [u8; 64] {
+    let digest = Sha256::digest(encode(&(&roles.monitors, &roles.entries)));
+    let halves = [*ROLES_MARKER, digest.into()];
+    halves.as_flattened().try_into().expect("both halves have 32 bytes")
 }
 
 fn check_signature(key: &SigningKey, message: &[u8], signature: &[u8; 64]) -> Result<(), PeerListError> {
@@ -115,6 +135,11 @@ impl KeyRotation {
 }
 
 impl PeerList {
+    /// Returns a list without monitors and entries.
+    pub fn new(version: u64, peers: Vec<PeerAddress>) -> Self {
+        Self { version, peers, roles: Roles::default() }
+    }
+
     /// Returns the named list of a publisher whose key has no predecessor.
     pub fn sign(self, genesis_hash: Hash, key_pair: &KeyPair) -> Result<SignedPeerList, PeerListError> {
         self.sign_with_rotations(genesis_hash, key_pair, Vec::new(), key_pair)
@@ -129,9 +154,12 @@ impl PeerList {
         rotations: Vec<KeyRotation>,
         unnamed_key_pair: &KeyPair,
     ) -> Result<SignedPeerList, PeerListError> {
-        let (Self { version, peers }, publisher) = (self, key_pair.signing_key());
-        let signature = unnamed_key_pair.sign_message(&encode_unnamed_message(version, &peers));
-        let mut list = SignedPeerList { version, peers, signature, network: None };
+        let (Self { version, peers, roles }, publisher) = (self, key_pair.signing_key());
+        let signature = match roles.is_empty() {
+            true => unnamed_key_pair.sign_message(&encode_unnamed_message(version, &peers)),
+            false => compute_commitment(&roles),
+        };
+        let mut list = SignedPeerList { version, peers, signature, roles, network: None };
         let table = NetworkTable { genesis_hash, publisher, signature: [0; 64], rotations };
         let signature = key_pair.sign_message(&list.encode_named_message(&table));
         list.network = Some(NetworkTable { signature, ..table });
@@ -162,11 +190,13 @@ impl SignedPeerList {
             Err(PeerListError::VersionRange(self.version))
         } else if self.rotations().len() > MAXIMUM_ROTATION_COUNT {
             Err(PeerListError::TooManyRotations(self.rotations().len()))
+        } else if !self.roles.is_empty() && self.signature != compute_commitment(&self.roles) {
+            Err(PeerListError::WrongRoles)
         } else if let Some(key) = self.list_publishers().into_iter().find(|key| !keys.insert(*key)) {
             // Its first rotation would make its retired successor valid again.
             Err(PeerListError::RetiredKey(key))
         } else {
-            Ok(())
+            Ok(self.roles.check(&self.peers)?)
         }
     }
 
@@ -178,6 +208,23 @@ impl SignedPeerList {
     /// Returns the form that release 0.3.0 reads.
     pub fn to_unnamed(&self) -> Self {
         Self { network: None, ..self.clone() }
+    }
+
+    /// Returns the form that release 0.4.0 reads.
+    pub fn remove_roles(&self) -> Self {
+        Self { roles: Roles::default(), ..self.clone() }
+    }
+
+    /// Returns whether its publisher has stated the roles. Otherwise a release that knew none has signed it.
+    pub fn has_role_commitment(&self) -> bool {
+        self.signature.starts_with(ROLES_MARKER)
+    }
+
+    /// Returns whether it is the result of [`Self::remove_roles`] for a list that has some. A node of release 0.5 has the whole list.
+    pub fn lacks_roles(&self) -> bool {
+        self.has_role_commitment()
+            && self.roles.is_empty()
+            && self.signature != compute_commitment(&self.roles)
     }
 
     /// Returns the stated version.
@@ -210,7 +257,7 @@ impl SignedPeerList {
     }
 
     fn to_list(&self) -> PeerList {
-        PeerList { version: self.version, peers: self.peers.clone() }
+        PeerList { version: self.version, peers: self.peers.clone(), roles: self.roles.clone() }
     }
 
     /// Returns the peers if the list names `genesis_hash`, and `publisher` or a successor of it has signed.
@@ -218,6 +265,15 @@ impl SignedPeerList {
     /// The caller compares the version. Once it adopts the list, it must verify later ones with
     /// [`Self::publisher`], so that retired keys can sign nothing.
     pub fn verify(&self, genesis_hash: &Hash, publisher: &SigningKey) -> Result<PeerList, PeerListError> {
+        let list = self.verify_named_list(genesis_hash, publisher)?;
+        (!self.lacks_roles()).then_some(list).ok_or(PeerListError::WrongRoles)
+    }
+
+    fn verify_named_list(
+        &self,
+        genesis_hash: &Hash,
+        publisher: &SigningKey,
+    ) -> Result<PeerList, PeerListError> {
         let table = self.network.as_ref().ok_or(PeerListError::Unnamed)?;
         if table.genesis_hash != *genesis_hash {
             return Err(PeerListError::WrongNetwork {
@@ -239,15 +295,15 @@ impl SignedPeerList {
         Ok(self.to_list())
     }
 
-    /// Like [`Self::verify`], but also accepts an unnamed list, which can be of any network of `publisher`.
-    /// A wallet must not use it for a list from a peer.
+    /// Like [`Self::verify`], but also accepts what earlier releases have stored: an unnamed list, which can be of any network
+    /// of `publisher`, and one that [lacks its roles](Self::lacks_roles). A wallet must not use it for a list from a peer.
     pub fn verify_any_format(
         &self,
         genesis_hash: &Hash,
         publisher: &SigningKey,
     ) -> Result<PeerList, PeerListError> {
         if self.network.is_some() {
-            return self.verify(genesis_hash, publisher);
+            return self.verify_named_list(genesis_hash, publisher);
         }
         check_signature(publisher, &encode_unnamed_message(self.version, &self.peers), &self.signature)?;
         Ok(self.to_list())

@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Claim, ClaimDetails, PublicKey,
+    Claim, ClaimDetails, PublicKey, RelayedAttestations, SignedAttestation,
     datagram::{ClaimSignature, Nonce, SignedClaim},
     nonce_tree::{NoncePath, NonceTree},
 };
@@ -19,7 +19,9 @@ const MAXIMUM_DEPTH: usize = 10;
 pub const MAXIMUM_RELAY_BATCH_LENGTH: usize = 1 << MAXIMUM_DEPTH;
 /// The size limit of an encoded [`Response::RelayedClaims`](crate::Response::RelayedClaims).
 pub const MAXIMUM_RELAYED_CLAIMS_BYTES: usize =
-    8 + MAXIMUM_DEPTH * size_of::<Nonce>() + MAXIMUM_RELAYED_PEERS * (SignedClaim::MAXIMUM_SIZE + 2);
+    MAXIMUM_RELAY_PATH_BYTES + MAXIMUM_RELAYED_PEERS * (SignedClaim::MAXIMUM_SIZE + 2);
+/// Covers the longest path, and the numbers and lengths around it.
+pub(crate) const MAXIMUM_RELAY_PATH_BYTES: usize = 8 + MAXIMUM_DEPTH * size_of::<Nonce>();
 const LEAF_DOMAIN: u8 = 0x12;
 
 /// The first bytes of a peer's key. Two keys that share them can only cause an omission.
@@ -30,7 +32,11 @@ pub fn shorten_key(key: &PublicKey) -> KeyPrefix {
     std::array::from_fn(|index| key.0[index])
 }
 
-/// A client's request for the claims of other peers.
+pub(crate) fn compute_batch_root(path: &NoncePath<Nonce>, nonce: &Nonce) -> Option<Nonce> {
+    path.compute_root(LEAF_DOMAIN, MAXIMUM_DEPTH, nonce)
+}
+
+/// A client's request for the claims of other peers, or for the attestations of monitors.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayRequest {
     /// Fresh for each request.
@@ -50,14 +56,14 @@ struct ClaimGroup {
 /// The answer to a [`RelayRequest`], which nobody has verified yet. The default omits every claim.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayedClaims {
-    path: NoncePath<Nonce>,
+    pub(crate) path: NoncePath<Nonce>,
     groups: Vec<ClaimGroup>,
 }
 
 impl RelayedClaims {
     /// Returns the nonce for which the claims must be signed, if the request had `nonce`.
     pub fn compute_root(&self, nonce: &Nonce) -> Option<Nonce> {
-        self.path.compute_root(LEAF_DOMAIN, MAXIMUM_DEPTH, nonce)
+        compute_batch_root(&self.path, nonce)
     }
 
     /// Returns at most [`MAXIMUM_RELAYED_PEERS`] claims, each with its signer's position in the request.
@@ -105,5 +111,16 @@ impl RelayBatch {
             }
         }
         RelayedClaims { path: self.0.build_path(index), groups }
+    }
+
+    /// Like [`Self::build_reply`], for the monitors' answers to [`Self::root`].
+    pub fn build_attestation_reply<'a>(
+        &self,
+        index: usize,
+        attestations: impl IntoIterator<Item = (usize, &'a SignedAttestation)>,
+    ) -> RelayedAttestations {
+        let attestations =
+            attestations.into_iter().map(|(position, signed)| (position as u8, signed.clone()));
+        RelayedAttestations { path: self.0.build_path(index), attestations: attestations.collect() }
     }
 }

@@ -108,6 +108,11 @@ pub fn build_responses(
         | Request::OfferTransaction
         | Request::Pending { .. }
         | Request::Relay(_)
+        | Request::PeerListWithRoles
+        | Request::Attest(_)
+        | Request::SignedClaim { .. }
+        | Request::SignedBatch { .. }
+        | Request::Complaint(_)
         | Request::JoinPeerNetwork
         | Request::Batch { .. } => {
             return Err(RespondError::NotAClientRequest);

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use superblock_proof::Prover;
 
 use crate::{
-    MARKED_DETAILS_REQUEST, SigningKey, TipSource,
+    KeyPair, MARKED_DETAILS_REQUEST, TipSource,
+    datagram::sign_current_claims,
     known_tip::build_known_tips,
     message::{MAXIMUM_BATCH_LENGTH, Request, Response, decode},
     responder::{RespondError, build_details, build_responses, encode_responses},
@@ -14,7 +15,7 @@ use crate::{
 /// The honest node's side of one connection.
 #[derive(Clone)]
 pub struct StreamResponder {
-    signing_key: SigningKey,
+    key_pair: KeyPair,
     /// The selected tip, and whether the node vouched for it at that time.
     selection: Option<(Arc<Prover>, bool)>,
     /// Whether the last batch began with [`MARKED_DETAILS_REQUEST`].
@@ -22,9 +23,9 @@ pub struct StreamResponder {
 }
 
 impl StreamResponder {
-    /// Returns the responder of a new connection to the node that has `signing_key`.
-    pub fn new(signing_key: SigningKey) -> Self {
-        Self { signing_key, selection: None, accepts_known_tips: false }
+    /// Returns the responder of a new connection to the node that has `key_pair`.
+    pub fn new(key_pair: KeyPair) -> Self {
+        Self { key_pair, selection: None, accepts_known_tips: false }
     }
 
     /// Returns the selected tip's prover. If none was selected, selects the current one.
@@ -36,25 +37,28 @@ impl StreamResponder {
         self.selection.get_or_insert_with(|| (source.get_current_prover(), source.is_ready()))
     }
 
-    /// Selects the tip of a batch and returns its requests, or `None` if the tip is unknown. Any
-    /// other `request` is returned by itself.
+    /// Selects the tip of a batch and returns its requests, or `None` if the tip is unknown and the batch has
+    /// no nonce. Any other `request` is returned by itself.
     pub fn unpack_request(
         &mut self,
         source: &dyn TipSource,
         request: Request,
     ) -> Result<Option<Vec<Request>>, RespondError> {
-        let Request::Batch { tip, requests } = request else { return Ok(Some(vec![request])) };
+        let (tip, requests, nonce) = match request {
+            Request::Batch { tip, requests } => (tip, requests, None),
+            Request::SignedBatch { nonce, tip, requests } => (Some(tip), requests, Some(nonce)),
+            request => return Ok(Some(vec![request])),
+        };
         if !(1..=MAXIMUM_BATCH_LENGTH).contains(&requests.len()) {
             return Err(RespondError::BatchLength(requests.len()));
         }
         self.accepts_known_tips = requests[0] == MARKED_DETAILS_REQUEST;
         let requests = requests.iter().map(|request| decode(request)).collect::<Result<_, _>>()?;
         let prover = tip.map_or_else(|| Some(source.get_current_prover()), |tip| source.find_prover(&tip));
-        Ok(prover.map(|prover| {
-            let is_ready = source.is_ready() && prover.tip() == source.get_current_prover().tip();
-            self.selection = Some((prover, is_ready));
-            requests
-        }))
+        let Some(prover) = prover else { return Ok(nonce.map(|nonce| vec![Request::SignedClaim { nonce }])) };
+        let is_ready = source.is_ready() && prover.tip() == source.get_current_prover().tip();
+        self.selection = Some((prover, is_ready));
+        Ok(Some(requests))
     }
 
     /// Returns the responses to one result of [`Self::unpack_request`].
@@ -63,12 +67,23 @@ impl StreamResponder {
         source: &dyn TipSource,
         request: &Request,
     ) -> Result<Vec<Response>, RespondError> {
-        let (signing_key, accepts_known_tips) = (self.signing_key, self.accepts_known_tips);
+        if let Request::SignedClaim { nonce } = request {
+            let genesis = source.get_current_prover().view().consensus().genesis().hash;
+            let signed = sign_current_claims(&genesis, &self.key_pair, source, &[*nonce]).remove(0);
+            return Ok(vec![Response::SignedClaim { known_tips: signed.known_tips().to_vec(), signed }]);
+        }
+        let (signing_key, accepts_known_tips) = (self.key_pair.signing_key(), self.accepts_known_tips);
         let (prover, is_ready) = self.get_selection(source);
         match request {
             Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
             Request::NamedPeerList => Ok(vec![Response::PeerList(source.get_named_peer_list())]),
             Request::Relay(request) => Ok(vec![Response::RelayedClaims(source.relay_claims(request))]),
+            Request::PeerListWithRoles => Ok(vec![Response::PeerList(source.get_peer_list_with_roles())]),
+            Request::Attest(request) => Ok(vec![Response::Attestations(source.relay_attestations(request))]),
+            Request::Complaint(complaint) => {
+                source.add_complaint(complaint);
+                self.build_responses(source, &Request::Details)
+            }
             Request::Pending { ids } => {
                 Ok(vec![Response::Pending(ids.iter().map(|id| source.is_pending(id)).collect())])
             }

@@ -6,7 +6,8 @@ use superblock_chain::{Hash, ReadError, Work};
 use superblock_proof::{Prover, Update};
 
 use crate::{
-    Claim, ClaimDetails, KnownTip, ProcessId, Request, build_claim, build_details,
+    Attestation, Claim, ClaimDetails, Complaint, KnownTip, ProcessId, RelayedAttestations, Request,
+    build_claim, build_details,
     datagram::encode_query_body,
     encode,
     message::{ShortHash, shorten_hash},
@@ -49,7 +50,12 @@ pub trait TipSource {
         0
     }
 
-    /// Returns the newest signed list of peers, if it names its network.
+    /// Returns [`Self::get_named_peer_list`] with its roles.
+    fn get_peer_list_with_roles(&self) -> Option<Vec<u8>> {
+        self.get_named_peer_list()
+    }
+
+    /// Returns the newest signed list of peers without its roles, if it names its network.
     fn get_named_peer_list(&self) -> Option<Vec<u8>> {
         None
     }
@@ -68,6 +74,19 @@ pub trait TipSource {
     fn relay_claims(&self, _request: &RelayRequest) -> RelayedClaims {
         RelayedClaims::default()
     }
+
+    /// Like [`Self::relay_claims`], for the attestations of the named monitors.
+    fn relay_attestations(&self, _request: &RelayRequest) -> RelayedAttestations {
+        RelayedAttestations::default()
+    }
+
+    /// Returns the node's statement, if it is a monitor.
+    fn build_attestation(&self) -> Option<Attestation> {
+        None
+    }
+
+    /// Takes a client's unverified `complaint`. Only a monitor has a use for it.
+    fn add_complaint(&self, _complaint: &Complaint) {}
 
     /// Returns the claim for the node's tip.
     fn get_claim(&self) -> (Claim, ClaimDetails) {

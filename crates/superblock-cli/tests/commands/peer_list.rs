@@ -80,7 +80,7 @@ fn a_node_loads_its_list_at_the_start_and_on_sighup_and_keeps_it_after_a_bad_one
         fs::read(workspace.get_path("peers.toml")).unwrap()
     };
     let genesis_hash = NetworkFile::load(&workspace.get_path("network.toml")).unwrap().genesis_hash();
-    let foreign_list = PeerList { version: 1 << 60, peers: vec![peer.parse().unwrap()] };
+    let foreign_list = PeerList::new(1 << 60, vec![peer.parse().unwrap()]);
     let foreign_list = foreign_list.sign(genesis_hash, &KeyPair::generate()).unwrap().to_toml();
     let read_saved_list = || fs::read(workspace.get_path("history/peer-list.toml")).unwrap();
     let command = "node --data-directory history --key-file node.key --listen 127.0.0.1:0 --http 127.0.0.1:0 \

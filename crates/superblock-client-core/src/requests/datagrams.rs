@@ -147,9 +147,7 @@ impl RequestTable {
         reply: DatagramReply,
         has_mark: bool,
     ) -> Option<()> {
-        let (DatagramReply::Claim { tag, .. }
-        | DatagramReply::Data { tag, .. }
-        | DatagramReply::Unavailable { tag }) = reply;
+        let tag = reply.get_tag();
         let index = self.sent_datagrams.iter().rposition(|sent| sent.tag == tag)?;
         let sent = self.sent_datagrams[index];
         self.sent_datagrams[index].has_reply = true;

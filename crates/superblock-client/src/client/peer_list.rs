@@ -72,8 +72,8 @@ impl Client {
     pub(super) fn select_list(&self, state: &State) -> PeerList {
         match self.verify_stored_list(state) {
             Some((list, _)) if list.version >= self.network.minimum_list_version => list,
-            _ if self.options.peers.is_empty() => PeerList { version: 0, peers: self.network.peers.clone() },
-            _ => PeerList { version: 0, peers: self.options.peers.clone() },
+            _ if self.options.peers.is_empty() => self.network.to_peer_list(),
+            _ => PeerList::new(0, self.options.peers.clone()),
         }
     }
 }

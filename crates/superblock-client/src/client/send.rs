@@ -208,7 +208,7 @@ impl Client {
                 Some(Ok(())) if has_other_peers && 2 * offer.count_acceptances() <= group_size => {
                     has_other_peers = false;
                     report.byte_count += self.fetch_shipped_list(&mut state, &list, deadline).await;
-                    let PeerList { version, peers } = self.select_list(&state);
+                    let PeerList { version, peers, .. } = self.select_list(&state);
                     if version == list.version {
                         break session;
                     }

@@ -56,7 +56,7 @@ impl Client {
     /// its chain. The session serves the queries that follow.
     pub(super) async fn run_sync(
         &self,
-        peer_list @ PeerList { peers: list, version }: &PeerList,
+        peer_list @ PeerList { peers: list, version, .. }: &PeerList,
         state: &mut State,
         evidence: &mut CallEvidence,
         deadline: Duration,

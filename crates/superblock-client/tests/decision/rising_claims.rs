@@ -24,7 +24,7 @@ fn raise_claims(provers: Vec<Arc<Prover>>, serves_first_round: bool) -> Simulate
             let index = newest.load(Ordering::Relaxed).min(provers.len() - 1);
             let is_newest = matches!(request, Request::Batch { tip: Some(tip), .. } if provers[index].tip().hash.0.starts_with(tip));
             if serves_first_round && is_newest && served.swap(index, Ordering::Relaxed) != index {
-                let mut responder = StreamResponder::new(context.key_pair.signing_key());
+                let mut responder = StreamResponder::new(context.key_pair.clone());
                 return responder
                     .respond(&provers[index], &encode(request))
                     .unwrap()

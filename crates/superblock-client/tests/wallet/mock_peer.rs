@@ -173,6 +173,9 @@ impl MockPeer {
             DatagramRequest::Data { range, .. } => Request::Update { stored_height: range.rounded_height },
             DatagramRequest::Query { ref request, .. } => request.clone(),
             DatagramRequest::Relay { ref request, .. } => Request::Relay(request.clone()),
+            DatagramRequest::Hello { .. } | DatagramRequest::Attestation { .. } => Request::Details,
+            DatagramRequest::Attest { ref request, .. } => Request::Attest(request.clone()),
+            DatagramRequest::Complaint { ref complaint, .. } => Request::Complaint(complaint.clone()),
         }) {
             Reaction::Answer => {}
             Reaction::AnswerAfter(delay) => sleep(delay).await,
@@ -238,7 +241,7 @@ impl MockPeer {
     async fn answer_requests(&self, mut stream: impl Stream) -> Option<()> {
         let behavior = self.behavior.lock().unwrap().clone();
         let genesis_hash = self.get_current_prover().view().consensus().genesis().hash;
-        let mut responder = StreamResponder::new(self.key_pair.signing_key());
+        let mut responder = StreamResponder::new(self.key_pair.clone());
         let accept = transport::accept(
             &mut stream,
             &genesis_hash,

@@ -41,7 +41,7 @@ impl ListedNetwork {
         let keys = Vec::from_iter(key_bytes.iter().copied().map(create_key_pair));
         let rotations =
             keys.windows(2).map(|pair| KeyRotation::sign(&genesis_hash, &pair[0], &pair[1].signing_key()));
-        let list = PeerList { version, peers: self.addresses[listed].to_vec() };
+        let list = PeerList::new(version, self.addresses[listed].to_vec());
         list.sign_with_rotations(genesis_hash, keys.last().unwrap(), rotations.collect(), &keys[0])
             .unwrap()
             .to_toml()
@@ -159,7 +159,7 @@ async fn replayed_unsigned_altered_and_oversized_lists_are_refused() {
     listed.expect_peers(0..8).await;
     let valid_list = String::from_utf8(listed.sign_list(PUBLISHER_KEY_BYTE, 4, 16..24)).unwrap();
     let newer = listed.sign_list(PUBLISHER_KEY_BYTE, 9, 16..24);
-    let foreign = PeerList { version: 9, peers: listed.addresses[16..24].to_vec() };
+    let foreign = PeerList::new(9, listed.addresses[16..24].to_vec());
     let bad_lists = [
         foreign.sign(Hash([1; 32]), &create_key_pair(PUBLISHER_KEY_BYTE)).unwrap().to_toml(),
         SignedPeerList::parse(&newer).unwrap().to_unnamed().to_toml(),

@@ -470,7 +470,7 @@ async fn list_is_fetched_during_a_sync_without_another_lookup() {
     for index in 0..4 {
         listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), &format!("n{index}.test"));
     }
-    let list = superblock_wire::PeerList { version: 5, peers: network.network_file.peers[..3].to_vec() };
+    let list = superblock_wire::PeerList::new(5, network.network_file.peers[..3].to_vec());
     let list =
         list.sign_with_rotations(network.network_file.genesis_hash(), &publisher, Vec::new(), &publisher);
     let bytes = list.unwrap().to_toml();

@@ -17,6 +17,7 @@ fn create_network_file() -> NetworkFile {
         reference_difficulty: Some(1 << 80),
         publisher: Some(create_key_pair(1).signing_key()),
         minimum_list_version: 5,
+        roles: Default::default(),
         consensus: Consensus::new(Parameters::default()).unwrap(),
         minimum_work: 1 << 100,
         peers: ["node.example:7000", "[::1]:7001"].map(|text| create_peer_text(text).parse().unwrap()).into(),

@@ -171,7 +171,7 @@ impl PeerListStore {
     pub fn adopt_list(&self, bytes: Vec<u8>) -> Result<(), AdoptListError> {
         let list = SignedPeerList::parse(&bytes)?;
         let _guard = self.write_lock.lock();
-        let (PeerList { version, peers }, paths) = self.verify_successor(&list)?;
+        let (PeerList { version, peers, .. }, paths) = self.verify_successor(&list)?;
         save_list(&list, &paths)?;
         tracing::info!(version, peer_count = count_peers(&peers), "adopted a peer list");
         self.current.store(Some(ServedList::new(list, peers)));

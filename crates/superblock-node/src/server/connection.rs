@@ -134,7 +134,7 @@ async fn serve_connection(
     let mut session = Session {
         server,
         source: get_source(slot.remote_address()),
-        responder: StreamResponder::new(server.key_pair.signing_key()),
+        responder: StreamResponder::new(server.key_pair.clone()),
         queued_requests: VecDeque::new(),
         received_at: start_time,
         request_count: 0,
@@ -249,7 +249,7 @@ impl Session<'_> {
     /// Returns the first responses to `request`, and queues the rest of a batch.
     async fn answer_request(&mut self, request: Request) -> Result<Vec<Vec<u8>>, CloseReason> {
         let source = NodeSource::load(self.server);
-        if let Request::Batch { tip: Some(tip), .. } = request {
+        if let Request::Batch { tip: Some(tip), .. } | Request::SignedBatch { tip, .. } = request {
             source.load_prover(&tip).map_err(RespondError::Read)?;
         }
         let Some(requests) = self.responder.unpack_request(&source, request)? else {

@@ -195,6 +195,7 @@ impl DatagramService {
                     metrics.clients().record_datagram(*client, request.get_tag().session, now);
                     DatagramOutcome::Claim
                 }
+                DatagramReply::Hello { .. } | DatagramReply::Attestation { .. } => DatagramOutcome::Claim,
                 DatagramReply::Data { .. } => DatagramOutcome::Data,
                 DatagramReply::Unavailable { .. } => DatagramOutcome::Unavailable,
             };

@@ -86,21 +86,23 @@ const EVENT_DESCRIPTIONS: [(&str, &str); 12] = [
 
 fn get_request_label(request: &Request) -> &'static str {
     match request {
-        Request::Claim => "claim",
+        Request::Claim | Request::SignedClaim { .. } => "claim",
+        Request::Attest(_) => "attest",
+        Request::Complaint(_) => "complaint",
         Request::Update { .. } => "update",
         Request::Proof { .. } => "proof",
         Request::Ancestry { .. } => "ancestry",
         Request::Argument { .. } => "argument",
         Request::Opening(_) => "opening",
         Request::Inclusion { .. } => "inclusion",
-        Request::PeerList | Request::NamedPeerList => "peer_list",
+        Request::PeerList | Request::NamedPeerList | Request::PeerListWithRoles => "peer_list",
         Request::OfferPeerList => "offer_peer_list",
         Request::OfferTransaction => "offer_transaction",
         Request::Pending { .. } => "pending",
         Request::Details => "details",
         Request::Relay(_) => "relay",
         Request::JoinPeerNetwork => "join_peer_network",
-        Request::Batch { .. } => "batch",
+        Request::Batch { .. } | Request::SignedBatch { .. } => "batch",
     }
 }
 

@@ -28,10 +28,7 @@ fn create_network() -> NetworkFile {
 }
 
 fn create_list(version: u64) -> PeerList {
-    PeerList {
-        version,
-        peers: vec![PeerAddress::from_key_pair(&create_key_pair(9), ([127, 0, 0, 1], 9).into())],
-    }
+    PeerList::new(version, vec![PeerAddress::from_key_pair(&create_key_pair(9), ([127, 0, 0, 1], 9).into())])
 }
 
 fn sign_list(version: u64, publisher_byte: u8) -> Vec<u8> {
@@ -174,7 +171,7 @@ async fn node_whose_seeds_are_gone_dials_the_listed_peers() {
     let config =
         NodeConfig::new(NetworkFile { peers: vec![old_seed], ..create_network() }, directories[1].path());
     let node = Node::start(NodeConfig { server_limits: create_limits(), ..config }).await.unwrap();
-    let list = PeerList { version: 1, peers: vec![listed_node.address().clone()] };
+    let list = PeerList::new(1, vec![listed_node.address().clone()]);
     let list = list.sign(create_network().genesis_hash(), &create_key_pair(1)).unwrap();
     node.handle().peer_list().adopt_list(list.to_toml()).unwrap();
     wait_until(async || node.handle().list_peers().iter().any(|info| info.peer.is_some())).await;

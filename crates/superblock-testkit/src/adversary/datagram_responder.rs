@@ -74,7 +74,7 @@ impl HostileSource {
             let mix_byte = |seed: u64, byte| seed.wrapping_mul(257).wrapping_add(u64::from(byte));
             let query_seed = encode(request).into_iter().fold(tag.session.into(), mix_byte);
             let fault = self.choose_query_fault();
-            let session = Session::from_source(self, key_pair.signing_key(), query_seed);
+            let session = Session::from_source(self, key_pair.clone(), query_seed);
             let replies = convert_script(&session.respond_to_query(*tip, request), *tag, *offset, *length);
             let encode_reply = |(delay, reply)| {
                 fault.encode_reply(reply, &mut random).into_iter().map(move |datagram| (delay, datagram))

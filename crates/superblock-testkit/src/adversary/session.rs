@@ -6,8 +6,7 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use superblock_client_core::sync::SyncOptions;
 use superblock_wire::{
-    Request, RespondError, Response, SigningKey, StreamResponder, build_unknown_tip, encode,
-    message::ShortHash,
+    KeyPair, Request, RespondError, Response, StreamResponder, build_unknown_tip, encode, message::ShortHash,
 };
 
 use super::{
@@ -33,16 +32,12 @@ pub struct Session {
 }
 
 impl Session {
-    /// Starts a connection to the node with `signing_key`. `connection_seed` should differ between connections.
-    pub fn new(adversary: Arc<Adversary>, signing_key: SigningKey, connection_seed: u64) -> Self {
-        Self::from_source(HostileSource::new(vec![adversary]), signing_key, connection_seed)
+    /// Starts a connection to the node with `key_pair`. `connection_seed` should differ between connections.
+    pub fn new(adversary: Arc<Adversary>, key_pair: KeyPair, connection_seed: u64) -> Self {
+        Self::from_source(HostileSource::new(vec![adversary]), key_pair, connection_seed)
     }
 
-    pub(super) fn from_source(
-        mut source: HostileSource,
-        signing_key: SigningKey,
-        connection_seed: u64,
-    ) -> Self {
+    pub(super) fn from_source(mut source: HostileSource, key_pair: KeyPair, connection_seed: u64) -> Self {
         let adversary = source.adversary().clone();
         let mut random = Pcg64Mcg::seed_from_u64(adversary.options.seed.rotate_left(32) ^ connection_seed);
         let first_faulty_index = match adversary.behaviour.trigger {
@@ -56,7 +51,7 @@ impl Session {
         if adversary.fault() == Fault::Reset {
             source.tip_index = random.random_range(0..adversary.tips.len());
         }
-        let responder = StreamResponder::new(signing_key);
+        let responder = StreamResponder::new(key_pair);
         Self {
             source,
             responder,

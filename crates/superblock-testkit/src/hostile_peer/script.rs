@@ -146,7 +146,7 @@ impl ScriptPlayer {
             return self.run_session(self.exchange_hello(incoming.respond(&[[]]).await?.into()).await?).await;
         }
         let Some(prover) = self.0.borrow().prover.clone() else { return Ok(()) };
-        let mut responder = StreamResponder::new(key_pair.signing_key());
+        let mut responder = StreamResponder::new(key_pair);
         let mut respond = |request: &[u8]| responder.respond(&prover, request).unwrap_or_default();
         let mut connection = incoming.respond(&respond(&request)).await?;
         loop {

@@ -41,7 +41,7 @@ impl Driver {
     /// Answers `id` over Noise like an honest node of `chain`, and checks each response against its size limit.
     pub fn answer_request(&mut self, id: RequestId, chain: &Chain) {
         let request = self.verifier.start_attempt(id);
-        for message in StreamResponder::new(KEY_PAIRS[0].signing_key()).respond(chain, &request).unwrap() {
+        for message in StreamResponder::new(KEY_PAIRS[0].clone()).respond(chain, &request).unwrap() {
             if self.is_open(id) {
                 assert!(message.len() <= self.verifier.get_read_limit(id));
                 self.verifier.add_message(id, &message);

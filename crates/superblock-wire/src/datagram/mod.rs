@@ -15,6 +15,7 @@ pub use cookie::{COOKIE_EPOCH, Cookie};
 pub use overload::{LOSS_BIT, RequestFlags, has_overload_mark, set_overload_mark};
 pub use peer_request::{PeerAuthenticator, PeerRequest};
 pub use query::{encode_query_body, is_query_request};
+pub(crate) use responder::sign_current_claims;
 pub use responder::{DatagramResponder, split_body};
 use serde::{Deserialize, Serialize};
 pub(crate) use signed_claim::ClaimSignature;
@@ -23,6 +24,8 @@ pub use superblock_proof::MAXIMUM_UPDATE_LENGTH;
 
 pub use crate::nonce_tree::Nonce;
 use crate::{
+    Complaint, MAXIMUM_MONITOR_COUNT, SignedAttestation,
+    attestation::MAXIMUM_ATTESTATION_BYTES,
     message::{Request, ShortHash},
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
 };
@@ -40,6 +43,11 @@ const CHUNK_OVERHEAD: usize = 4 + 4 + 2;
 const DATA_REPLY_OVERHEAD: usize = HEADER_SIZE + CHUNK_OVERHEAD;
 /// The size limit of a [`DatagramReply::Claim`] without a stripe.
 const CLAIM_REPLY_SIZE: usize = HEADER_SIZE + SignedClaim::MAXIMUM_SIZE + size_of::<Cookie>() + 1;
+/// The size limit of a [`DatagramReply::Hello`].
+const HELLO_REPLY_SIZE: usize = HEADER_SIZE + size_of::<Cookie>() + 10;
+/// The size limit of a [`DatagramReply::Attestation`].
+const ATTESTATION_REPLY_SIZE: usize = HEADER_SIZE + MAXIMUM_ATTESTATION_BYTES + size_of::<Cookie>();
+const _: () = assert!(ATTESTATION_REPLY_SIZE <= MAXIMUM_DATAGRAM_SIZE);
 
 /// The most bytes of an update that fit beside the largest claim.
 pub const STRIPE_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - CLAIM_REPLY_SIZE - CHUNK_OVERHEAD) as u32;
@@ -54,11 +62,17 @@ pub const CLAIM_REQUEST: u8 = 0x11;
 const DATA_REQUEST: u8 = 0x12;
 const QUERY_REQUEST: u8 = 0x13;
 const RELAY_REQUEST: u8 = 0x14;
+const HELLO_REQUEST: u8 = 0x15;
+const ATTEST_REQUEST: u8 = 0x16;
+const ATTESTATION_REQUEST: u8 = 0x17;
+const COMPLAINT: u8 = 0x18;
 const CLAIM_REPLY: u8 = 0x91;
 const DATA_REPLY: u8 = 0x92;
 const UNAVAILABLE_REPLY: u8 = 0x93;
 /// A [`DatagramReply::Claim`] with known tips, and without a stripe.
 const KNOWN_TIPS_REPLY: u8 = 0x94;
+const HELLO_REPLY: u8 = 0x95;
+const ATTESTATION_REPLY: u8 = 0x96;
 
 /// Chosen by the client and echoed in each reply. It is not authenticated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -150,11 +164,38 @@ pub enum DatagramRequest {
         /// The nonce and the peers.
         request: RelayRequest,
     },
+    /// Answered by [`DatagramReply::Hello`].
+    Hello {
+        /// Echoed in the reply.
+        tag: Tag,
+    },
+    /// Like [`Self::Relay`], answered with an encoded [`RelayedAttestations`](crate::RelayedAttestations).
+    Attest {
+        /// Echoed in the replies.
+        tag: Tag,
+        /// From a recent reply of the same machine to the same address.
+        cookie: Cookie,
+        /// The nonce and at most [`MAXIMUM_MONITOR_COUNT`] monitors.
+        request: RelayRequest,
+    },
+    /// From a relay to a monitor. Answered by [`DatagramReply::Attestation`], and by any other node with [`DatagramReply::Unavailable`].
+    Attestation {
+        /// Echoed in the reply.
+        tag: Tag,
+        /// The root of the relay's batch.
+        nonce: Nonce,
+    },
+    /// To a monitor. It has no reply.
+    Complaint {
+        /// Not used.
+        tag: Tag,
+        /// The claim that has held up the client.
+        complaint: Box<Complaint>,
+    },
 }
 
 /// A node's datagram.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "a reply is decoded and used at once")]
 pub enum DatagramReply {
     /// The node's tip.
     Claim {
@@ -179,6 +220,24 @@ pub enum DatagramReply {
     Unavailable {
         /// The request's tag.
         tag: Tag,
+    },
+    /// It has no claim, so a node that the client has not drawn cannot prevent a decision.
+    Hello {
+        /// The request's tag.
+        tag: Tag,
+        /// As in [`Self::Claim`].
+        cookie: Cookie,
+        /// The version of the node's signed list, or 0.
+        list_version: u64,
+    },
+    /// A monitor's statement.
+    Attestation {
+        /// The request's tag.
+        tag: Tag,
+        /// The statement.
+        signed: SignedAttestation,
+        /// As in [`Self::Claim`].
+        cookie: Cookie,
     },
 }
 
@@ -211,17 +270,24 @@ impl DatagramRequest {
         let (Self::Claim { tag, .. }
         | Self::Data { tag, .. }
         | Self::Query { tag, .. }
-        | Self::Relay { tag, .. }) = self;
+        | Self::Relay { tag, .. }
+        | Self::Hello { tag }
+        | Self::Attest { tag, .. }
+        | Self::Attestation { tag, .. }
+        | Self::Complaint { tag, .. }) = self;
         *tag
     }
 
-    /// Returns `None` for a claim request.
+    /// Returns `None` for a request that needs none.
     pub fn get_cookie(&self) -> Option<Cookie> {
         match self {
-            Self::Claim { .. } => None,
-            Self::Data { cookie, .. } | Self::Query { cookie, .. } | Self::Relay { cookie, .. } => {
-                Some(*cookie)
+            Self::Claim { .. } | Self::Hello { .. } | Self::Attestation { .. } | Self::Complaint { .. } => {
+                None
             }
+            Self::Data { cookie, .. }
+            | Self::Query { cookie, .. }
+            | Self::Relay { cookie, .. }
+            | Self::Attest { cookie, .. } => Some(*cookie),
         }
     }
 
@@ -232,7 +298,9 @@ impl DatagramRequest {
                 CLAIM_REPLY_SIZE
                     + stripe.map_or(0, |range| CHUNK_OVERHEAD + range.length.min(STRIPE_LENGTH) as usize)
             }
-            Self::Data { .. } | Self::Query { .. } | Self::Relay { .. } => HEADER_SIZE,
+            Self::Hello { .. } => HELLO_REPLY_SIZE,
+            Self::Attestation { .. } => ATTESTATION_REPLY_SIZE,
+            _ => HEADER_SIZE,
         };
         reply_size.div_ceil(AMPLIFICATION_LIMIT)
     }
@@ -247,6 +315,12 @@ impl DatagramRequest {
             Self::Relay { tag, cookie, ref request } => {
                 encode_datagram(RELAY_REQUEST, tag, &(cookie, request))
             }
+            Self::Hello { tag } => encode_datagram(HELLO_REQUEST, tag, &()),
+            Self::Attest { tag, cookie, ref request } => {
+                encode_datagram(ATTEST_REQUEST, tag, &(cookie, request))
+            }
+            Self::Attestation { tag, nonce } => encode_datagram(ATTESTATION_REQUEST, tag, &nonce),
+            Self::Complaint { tag, ref complaint } => encode_datagram(COMPLAINT, tag, complaint),
             Self::Query { tag, tip, cookie, offset, length, ref request } => {
                 encode_datagram(QUERY_REQUEST, tag, &(tip, cookie, offset, length, request))
             }
@@ -283,6 +357,21 @@ impl DatagramRequest {
                 (request.peers.len() <= MAXIMUM_RELAYED_PEERS)
                     .then_some((Self::Relay { tag, cookie, request }, padding))?
             }
+            (HELLO_REQUEST, tag, padding) => (Self::Hello { tag }, padding),
+            (ATTEST_REQUEST, tag, fields) => {
+                let ((cookie, request), padding): ((_, RelayRequest), _) =
+                    postcard::take_from_bytes(fields).ok()?;
+                (request.peers.len() <= MAXIMUM_MONITOR_COUNT)
+                    .then_some((Self::Attest { tag, cookie, request }, padding))?
+            }
+            (ATTESTATION_REQUEST, tag, fields) => {
+                let (nonce, padding) = postcard::take_from_bytes(fields).ok()?;
+                (Self::Attestation { tag, nonce }, padding)
+            }
+            (COMPLAINT, tag, fields) => {
+                let (complaint, padding) = postcard::take_from_bytes(fields).ok()?;
+                (Self::Complaint { tag, complaint }, padding)
+            }
             _ => return None,
         };
         (datagram.len() >= request.get_minimum_size())
@@ -291,6 +380,16 @@ impl DatagramRequest {
 }
 
 impl DatagramReply {
+    /// Returns the tag of its request.
+    pub fn get_tag(&self) -> Tag {
+        let (Self::Claim { tag, .. }
+        | Self::Data { tag, .. }
+        | Self::Unavailable { tag }
+        | Self::Hello { tag, .. }
+        | Self::Attestation { tag, .. }) = self;
+        *tag
+    }
+
     /// Returns the datagram.
     pub fn encode(&self) -> Vec<u8> {
         self.append_to(Vec::with_capacity(MAXIMUM_DATAGRAM_SIZE))
@@ -307,6 +406,12 @@ impl DatagramReply {
             }
             Self::Data { tag, chunk } => append_datagram(bytes, DATA_REPLY, *tag, chunk),
             Self::Unavailable { tag } => append_datagram(bytes, UNAVAILABLE_REPLY, *tag, &()),
+            Self::Hello { tag, cookie, list_version } => {
+                append_datagram(bytes, HELLO_REPLY, *tag, &(cookie, list_version))
+            }
+            Self::Attestation { tag, signed, cookie } => {
+                append_datagram(bytes, ATTESTATION_REPLY, *tag, &(signed, cookie))
+            }
         }
     }
 
@@ -327,6 +432,12 @@ impl DatagramReply {
                 crate::decode(fields).ok().filter(Chunk::is_valid).map(|chunk| Self::Data { tag, chunk })
             }
             (UNAVAILABLE_REPLY, tag, []) => Some(Self::Unavailable { tag }),
+            (HELLO_REPLY, tag, fields) => crate::decode(fields)
+                .ok()
+                .map(|(cookie, list_version)| Self::Hello { tag, cookie, list_version }),
+            (ATTESTATION_REPLY, tag, fields) => {
+                crate::decode(fields).ok().map(|(signed, cookie)| Self::Attestation { tag, signed, cookie })
+            }
             _ => None,
         }
     }

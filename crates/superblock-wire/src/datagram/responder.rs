@@ -38,6 +38,32 @@ pub fn split_body(tag: Tag, body: &[u8], offset: u32, length: u32) -> impl Itera
     split_into_chunks(body, offset, length).map(move |chunk| DatagramReply::Data { tag, chunk })
 }
 
+/// Returns the claim of `source` for each of `nonces`, with its known tips for those that ask for them.
+pub(crate) fn sign_current_claims(
+    genesis: &Hash,
+    key_pair: &KeyPair,
+    source: &dyn TipSource,
+    nonces: &[Nonce],
+) -> Vec<SignedClaim> {
+    if nonces.is_empty() {
+        return Vec::new();
+    }
+    let (claim, details) = source.get_claim();
+    let byte_limit = SignedClaim::count_free_bytes(&claim, &details);
+    let known_tips = build_known_tips(source, claim.tip.header.work, claim.is_ready, byte_limit);
+    if known_tips.is_empty() {
+        return SignedClaim::sign_batch(genesis, key_pair, claim, details, nonces);
+    }
+    let (marked_nonces, other_nonces): (Vec<_>, Vec<_>) =
+        nonces.iter().partition(|nonce| is_marked_nonce(nonce));
+    let mut batches = [
+        SignedClaim::sign_batch(genesis, key_pair, claim, details, &other_nonces),
+        SignedClaim::sign_with_known_tips(genesis, key_pair, claim, details, &known_tips, &marked_nonces),
+    ]
+    .map(Vec::into_iter);
+    nonces.iter().filter_map(|nonce| batches[usize::from(is_marked_nonce(nonce))].next()).collect()
+}
+
 impl DatagramResponder {
     /// `cookie_secret` must be random, and new at each start of a node.
     pub fn new(genesis: Hash, key_pair: KeyPair, cookie_secret: [u8; 16]) -> Self {
@@ -59,24 +85,16 @@ impl DatagramResponder {
         requests: &[(SocketAddr, DatagramRequest)],
         mut send_reply: impl FnMut(usize, DatagramReply),
     ) {
-        let (claim, details) = source.get_claim();
-        let current_tip = shorten_hash(&claim.tip.compute_hash());
-        let byte_limit = SignedClaim::count_free_bytes(&claim, &details);
-        let known_tips = build_known_tips(source, claim.tip.header.work, claim.is_ready, byte_limit);
-        let needs_known_tips = |nonce: &Nonce| !known_tips.is_empty() && is_marked_nonce(nonce);
         let nonces = requests.iter().filter_map(|(_, request)| match request {
             DatagramRequest::Claim { nonce, .. } => Some(*nonce),
             _ => None,
         });
-        let (marked_nonces, nonces): (Vec<_>, Vec<_>) = nonces.partition(needs_known_tips);
         let (genesis, key_pair) = (&self.genesis, &self.key_pair);
         let mut signed_claims =
-            SignedClaim::sign_batch(genesis, key_pair, claim, details, &nonces).into_iter();
-        let mut claims_with_known_tips =
-            SignedClaim::sign_with_known_tips(genesis, key_pair, claim, details, &known_tips, &marked_nonces)
-                .into_iter();
+            sign_current_claims(genesis, key_pair, source, &Vec::from_iter(nonces)).into_iter();
         for (index, &(address, ref request)) in requests.iter().enumerate() {
             let tag = request.get_tag();
+            let create_cookie = || Cookie::create(&self.cookie_secret, address, now);
             let mut send_body = |body: Option<&[u8]>, offset, length| match body {
                 Some(body) => {
                     split_body(tag, body, offset, length).for_each(|reply| send_reply(index, reply))
@@ -84,29 +102,42 @@ impl DatagramResponder {
                 None => send_reply(index, DatagramReply::Unavailable { tag }),
             };
             match *request {
-                DatagramRequest::Claim { nonce, .. } if needs_known_tips(&nonce) => {
-                    let signed = claims_with_known_tips.next().expect("each nonce was signed");
-                    let cookie = Cookie::create(&self.cookie_secret, address, now);
-                    send_reply(index, DatagramReply::Claim { tag, signed, cookie, stripe: None });
-                }
                 DatagramRequest::Claim { stripe, .. } => {
                     let signed = signed_claims.next().expect("each nonce was signed");
-                    let stripe = stripe.and_then(|range| {
-                        let update = source.find_update(&current_tip, range.rounded_height)?;
+                    let stripe = stripe.filter(|_| signed.known_tips.is_empty()).and_then(|range| {
+                        let tip = shorten_hash(&signed.claim.tip.compute_hash());
+                        let update = source.find_update(&tip, range.rounded_height)?;
                         split_into_chunks(&update, range.offset, range.length.min(STRIPE_LENGTH)).next()
                     });
-                    let cookie = Cookie::create(&self.cookie_secret, address, now);
-                    send_reply(index, DatagramReply::Claim { tag, signed, cookie, stripe });
+                    send_reply(index, DatagramReply::Claim { tag, signed, cookie: create_cookie(), stripe });
                 }
+                DatagramRequest::Hello { .. } => {
+                    let list_version = source.get_list_version();
+                    send_reply(index, DatagramReply::Hello { tag, cookie: create_cookie(), list_version });
+                }
+                DatagramRequest::Attestation { nonce, .. } => {
+                    let signed = source.build_attestation().map(|own| own.sign(genesis, key_pair, &nonce));
+                    let reply = signed.map(|signed| DatagramReply::Attestation {
+                        tag,
+                        signed,
+                        cookie: create_cookie(),
+                    });
+                    send_reply(index, reply.unwrap_or(DatagramReply::Unavailable { tag }));
+                }
+                DatagramRequest::Complaint { ref complaint, .. } => source.add_complaint(complaint),
                 DatagramRequest::Data { cookie, .. }
                 | DatagramRequest::Query { cookie, .. }
                 | DatagramRequest::Relay { cookie, .. }
+                | DatagramRequest::Attest { cookie, .. }
                     if !self.verify_cookie(cookie, address, now) =>
                 {
                     send_reply(index, DatagramReply::Unavailable { tag });
                 }
                 DatagramRequest::Relay { ref request, .. } => {
                     send_body(Some(&encode(&source.relay_claims(request))), 0, MAXIMUM_BODY_LENGTH)
+                }
+                DatagramRequest::Attest { ref request, .. } => {
+                    send_body(Some(&encode(&source.relay_attestations(request))), 0, MAXIMUM_BODY_LENGTH)
                 }
                 DatagramRequest::Data { tip, range, .. } => {
                     let update = source.find_update(&tip, range.rounded_height);

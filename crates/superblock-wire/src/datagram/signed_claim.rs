@@ -129,6 +129,11 @@ impl SignedClaim {
         &self.known_tips
     }
 
+    /// Restores the `known_tips` that have travelled beside its encoding.
+    pub fn with_known_tips(self, known_tips: Vec<KnownTip>) -> Self {
+        Self { known_tips, ..self }
+    }
+
     /// Returns the claim without any check, for tools that observe traffic.
     pub fn get_unverified_claim(&self) -> (Claim, ClaimDetails) {
         (self.claim, self.details)

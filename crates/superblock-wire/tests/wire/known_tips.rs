@@ -79,7 +79,7 @@ fn only_a_marked_request_to_an_unready_node_gets_known_tips() {
         let request = if is_marked { MARKED_DETAILS_REQUEST.to_vec() } else { encode(&Request::Details) };
         assert_eq!(decode(&request), Ok(Request::Details));
         let [replies, control_replies] = [&source, &control].map(|source| {
-            let mut responder = StreamResponder::new(create_key_pair(1).signing_key());
+            let mut responder = StreamResponder::new(create_key_pair(1));
             let mut messages =
                 responder.respond(source, &encode_batch(None, &mut vec![request.clone()])).unwrap();
             (request_claim(source, nonce).1, messages.remove(0))

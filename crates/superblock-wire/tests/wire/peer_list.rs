@@ -11,10 +11,7 @@ fn get_key(key_byte: u8) -> SigningKey {
 }
 
 fn create_list() -> PeerList {
-    PeerList {
-        version: 7,
-        peers: vec![PeerAddress::from_key_pair(&create_key_pair(9), ([127, 0, 0, 1], 9).into())],
-    }
+    PeerList::new(7, vec![PeerAddress::from_key_pair(&create_key_pair(9), ([127, 0, 0, 1], 9).into())])
 }
 
 fn sign_rotation(previous_byte: u8, next_byte: u8) -> KeyRotation {

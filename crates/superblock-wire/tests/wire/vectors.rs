@@ -72,7 +72,7 @@ fn describe_relay_exchange(batch_length: usize) -> Value {
 fn build_vectors() -> Value {
     let (key_pair, (claim, details)) = (create_key_pair(1), PROVER.get_claim());
     let peers = vec![PeerAddress::from_key_pair(&key_pair, ([127, 0, 0, 1], 7400).into())];
-    let (list, genesis_hash) = (PeerList { version: 1_800_000_000_000, peers }, get_genesis_hash());
+    let (list, genesis_hash) = (PeerList::new(1_800_000_000_000, peers), get_genesis_hash());
     let named_list = list.clone().sign(genesis_hash, &key_pair).unwrap();
     let rotations = [1, 2].map(|byte| {
         KeyRotation::sign(&genesis_hash, &create_key_pair(byte), &create_key_pair(byte + 1).signing_key())

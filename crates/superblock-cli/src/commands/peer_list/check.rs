@@ -61,8 +61,7 @@ struct CheckReport {
 /// Returns the list with which a new wallet ends up.
 async fn fetch_newest_list(prober: &Prober<'_>) -> PeerList {
     let mut network = prober.network.clone();
-    let (mut list, mut asked_peers) =
-        (PeerList { version: 0, peers: network.peers.clone() }, BTreeSet::new());
+    let (mut list, mut asked_peers) = (network.to_peer_list(), BTreeSet::new());
     loop {
         let peers =
             Vec::from_iter(list.peers.iter().filter(|&peer| asked_peers.insert(peer.clone())).cloned());

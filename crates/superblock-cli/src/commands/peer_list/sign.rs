@@ -194,7 +194,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let known_peers =
         [network.peers.clone(), replaced_list.map_or_else(Vec::new, |list| list.peers)].concat();
     let peers = complete_peers(&arguments.peers, &known_peers, &directories)?;
-    let bytes = PeerList { version, peers }
+    let bytes = PeerList::new(version, peers)
         .sign_with_rotations(genesis_hash, &key_pair, rotations, unnamed_key_pair)?
         .to_toml();
     let (PeerList { peers, .. }, _) = verify_list(&bytes, &network)

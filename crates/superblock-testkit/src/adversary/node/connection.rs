@@ -37,7 +37,7 @@ async fn run_session(
     let (incoming, request) =
         transport::accept(stream, &genesis_hash, key_pair, MAXIMUM_REQUEST_BYTES, ByteCounter::default())
             .await?;
-    let mut session = Session::from_source(create_source(&recent, key_pair), key_pair.signing_key(), seed);
+    let mut session = Session::from_source(create_source(&recent, key_pair), KeyPair::clone(key_pair), seed);
     let mut actions = session.respond(&decode(&request)?);
     // The first message is the handshake's payload, so it is encrypted before the connection exists.
     let first_message = actions.iter().find_map(Action::get_message);

@@ -34,7 +34,7 @@ fn build_adversary(strategy: Strategy, fault: Fault, datagram_fault: DatagramFau
 }
 
 fn start_session(adversary: &Arc<Adversary>) -> Session {
-    Session::new(adversary.clone(), create_key_pair().signing_key(), 1)
+    Session::new(adversary.clone(), create_key_pair(), 1)
 }
 
 fn decode_last_response(actions: &[Action]) -> Response {
@@ -82,7 +82,7 @@ fn every_fault_changes_the_impostors_answers() {
             &[proof_request.clone(), proof_request, Request::Ancestry { stored_height: 100 }],
         ),
     ];
-    let mut responder = StreamResponder::new(create_key_pair().signing_key());
+    let mut responder = StreamResponder::new(create_key_pair());
     let honest_actions = requests.each_ref().map(|request| {
         responder
             .respond(&*HONEST, &encode(request))

@@ -1,0 +1,119 @@
+//! What a monitor signs: its tip, and the peers that wallets should not draw.
+//!
+//! A wallet gets attestations through a relay, as it gets [relayed claims](crate::relay). The signature covers the root of
+//! the relay's nonces, so an attestation is newer than the wallet's request, and a monitor signs once for each batch.
+
+use serde::{Deserialize, Serialize};
+use superblock_chain::Hash;
+
+use crate::{
+    Claim, ClaimDetails, KeyPair, PublicKey, SigningKey, encode,
+    noise::PROTOCOL_VERSION,
+    nonce_tree::{Nonce, NoncePath},
+    relay::{KeyPrefix, MAXIMUM_RELAY_PATH_BYTES, compute_batch_root},
+    roles::MAXIMUM_MONITOR_COUNT,
+};
+
+/// The most keys that one attestation marks. With these it fits one datagram.
+pub const MAXIMUM_MARK_COUNT: usize = 104;
+/// The size limit of an encoded [`SignedAttestation`]: the claim, its details, the marks, the challenge and the signature.
+pub(crate) const MAXIMUM_ATTESTATION_BYTES: usize =
+    132 + 70 + (2 + MAXIMUM_MARK_COUNT * size_of::<KeyPrefix>()) + size_of::<Challenge>() + 64;
+/// The size limit of an encoded [`Response::Attestations`](crate::Response::Attestations).
+pub const MAXIMUM_RELAYED_ATTESTATIONS_BYTES: usize =
+    MAXIMUM_RELAY_PATH_BYTES + MAXIMUM_MONITOR_COUNT * (MAXIMUM_ATTESTATION_BYTES + 1);
+
+const SIGNATURE_DOMAIN: &[u8] = b"superblock attestation\0";
+
+/// A value that only its monitor can predict, and that changes every few seconds. A claim whose nonce derives from it is
+/// newer than it, so a [`Complaint`](crate::Complaint) cannot replay an old claim.
+pub type Challenge = [u8; 8];
+
+/// The peers that a monitor advises against, together at most [`MAXIMUM_MARK_COUNT`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Marks {
+    /// Those that have claimed a tip and not served it, or have claimed another chain.
+    pub faulty: Vec<KeyPrefix>,
+    /// Those that give no ready claim in time.
+    pub down: Vec<KeyPrefix>,
+}
+
+/// A monitor's statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The monitor's tip. Unless it is ready, a wallet ignores the attestation.
+    pub claim: Claim,
+    /// The details of `claim`, with the version of the monitor's list.
+    pub details: ClaimDetails,
+    /// They name keys, so they hold across list versions.
+    pub marks: Marks,
+    /// The current challenge.
+    pub challenge: Challenge,
+}
+
+/// An attestation that nobody has verified yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedAttestation {
+    attestation: Attestation,
+    /// In two halves, because serde encodes no longer array without a length.
+    signature: [[u8; 32]; 2],
+}
+
+impl Attestation {
+    fn encode_signed_message(&self, genesis: &Hash, key: &PublicKey, nonce: &Nonce) -> Vec<u8> {
+        [SIGNATURE_DOMAIN, &encode(&(PROTOCOL_VERSION, genesis, key, nonce, self))].concat()
+    }
+
+    /// Signs it for `nonce`, on the network with `genesis`.
+    pub fn sign(self, genesis: &Hash, key_pair: &KeyPair, nonce: &Nonce) -> SignedAttestation {
+        let signature =
+            key_pair.sign_message(&self.encode_signed_message(genesis, &key_pair.public_key(), nonce));
+        SignedAttestation {
+            attestation: self,
+            signature: std::array::from_fn(|half| signature.as_chunks().0[half]),
+        }
+    }
+}
+
+impl SignedAttestation {
+    /// Returns the attestation if the monitor with `key` and `signing_key` made it for `nonce`, on the network with
+    /// `genesis`, and it has at most [`MAXIMUM_MARK_COUNT`] marks.
+    pub fn verify(
+        &self,
+        genesis: &Hash,
+        key: &PublicKey,
+        signing_key: &SigningKey,
+        nonce: &Nonce,
+    ) -> Option<&Attestation> {
+        let (attestation, signature) = (&self.attestation, self.signature.as_flattened().try_into().ok()?);
+        let is_valid = attestation.marks.faulty.len() + attestation.marks.down.len() <= MAXIMUM_MARK_COUNT
+            && signing_key
+                .verify_signature(&attestation.encode_signed_message(genesis, key, nonce), signature);
+        is_valid.then_some(attestation)
+    }
+
+    /// Returns the attestation without any check, for tools that observe traffic.
+    pub fn get_unverified_attestation(&self) -> &Attestation {
+        &self.attestation
+    }
+}
+
+/// The answer to a [`Request::Attest`](crate::Request::Attest), which nobody has verified yet. The default omits every attestation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayedAttestations {
+    pub(crate) path: NoncePath<Nonce>,
+    pub(crate) attestations: Vec<(u8, SignedAttestation)>,
+}
+
+impl RelayedAttestations {
+    /// Returns the nonce for which the attestations must be signed, if the request had `nonce`.
+    pub fn compute_root(&self, nonce: &Nonce) -> Option<Nonce> {
+        compute_batch_root(&self.path, nonce)
+    }
+
+    /// Returns at most [`MAXIMUM_MONITOR_COUNT`] attestations, each with its monitor's position in the request.
+    pub fn list_attestations(&self) -> impl Iterator<Item = (usize, &SignedAttestation)> {
+        let attestations = self.attestations.iter().take(MAXIMUM_MONITOR_COUNT);
+        attestations.map(|(position, signed)| (usize::from(*position), signed))
+    }
+}
