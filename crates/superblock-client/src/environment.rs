@@ -13,7 +13,7 @@ use rand::{
     rngs::{OsRng, StdRng},
 };
 use superblock_client_core::sync::Transport;
-use superblock_net::dial::{Resolver, get_exhaustive_resolver};
+use superblock_net::dial::{Resolver, get_absolute_resolver};
 use superblock_wire::PeerAddress;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -37,7 +37,8 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
-/// Opens a stream to a peer. The client authenticates and encrypts what it carries.
+/// Opens a stream to a peer. The client authenticates and encrypts what it carries. A failed lookup must have the
+/// kind `NotFound`, so that it does not count against the peer.
 pub type Dialer = Arc<dyn Fn(&PeerAddress) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> + Send + Sync>;
 
 /// Returns a new [`DatagramSocket`] for each sync.
@@ -82,7 +83,7 @@ impl Clock for SystemClock {
 pub struct Environment {
     /// The clocks.
     pub clock: Arc<dyn Clock>,
-    /// Resolves the host names of peers. It is never called while `socks5_proxy` or `dialer` is set.
+    /// Resolves the host names of peers, by default as absolute names. It is never called while `socks5_proxy` or `dialer` is set.
     pub resolver: Resolver,
     /// A SOCKS5 proxy, such as Tor's, that carries every connection and resolves every name.
     pub socks5_proxy: Option<SocketAddr>,
@@ -97,7 +98,7 @@ impl Environment {
     pub fn with_clock_offset(offset_seconds: i64) -> Self {
         Self {
             clock: Arc::new(SystemClock::with_offset(offset_seconds)),
-            resolver: get_exhaustive_resolver(),
+            resolver: get_absolute_resolver(),
             socks5_proxy: None,
             dialer: None,
             datagram_socket: None,

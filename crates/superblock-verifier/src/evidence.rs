@@ -57,6 +57,8 @@ pub struct Peer {
     pub(crate) is_delisted: bool,
     /// Whether its name may have further machines.
     pub(crate) is_unresolved: bool,
+    /// The machines that [cannot be attempted](Evidence::lacks_address).
+    pub(crate) addressless_replicas: BTreeSet<usize>,
     /// The reply that has refuted all its claims.
     pub wrong_reply: Option<WrongReply>,
     /// The number of headers from it.
@@ -171,6 +173,7 @@ impl Evidence {
             has_claimed: false,
             is_delisted: false,
             is_unresolved: false,
+            addressless_replicas: BTreeSet::new(),
             wrong_reply: None,
             header_count: 0,
             list_version: 0,

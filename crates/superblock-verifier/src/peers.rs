@@ -93,6 +93,12 @@ impl Evidence {
         self.peers[peer.0].windows.len() == 1 && !self.peers[peer.0].is_unresolved
     }
 
+    /// Returns whether `endpoint` cannot be attempted, because its lookups have failed for as long as a window. Its
+    /// window stays open.
+    pub fn lacks_address(&self, endpoint: Endpoint) -> bool {
+        self.peers[endpoint.peer].addressless_replicas.contains(&endpoint.replica)
+    }
+
     /// Returns the machines whose windows are open. A claim answers for them only if it supports `winner`, is not
     /// behind it, and [may do so](Self::accepts_any_machine).
     pub fn list_awaited_machines(&self, winner: Option<TipIndex>) -> impl Iterator<Item = Endpoint> {

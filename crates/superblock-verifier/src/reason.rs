@@ -3,7 +3,7 @@
 use superblock_chain::Work;
 use superblock_proof::ProofError;
 
-use crate::HEADER_BUDGET;
+use crate::{Endpoint, HEADER_BUDGET};
 
 /// Why a sync adopted no tip.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +28,8 @@ pub enum UndecidedReason {
     BelowStoredWork { work: Work, stored_work: Work },
     #[error("the best chain offered has work {work}, below the network's minimum_work {minimum_work}")]
     BelowMinimumWork { work: Work, minimum_work: Work },
+    #[error("{} of the drawn machines could not be asked, because a lookup gave no usable address", machines.len())]
+    UnresolvedName { machines: Vec<Endpoint> },
     #[error("the best chain is held only by peers that are still catching up")]
     NoReadyPeer,
     #[error(
@@ -66,6 +68,7 @@ impl UndecidedReason {
             Self::CloseRace { .. } => "close_race",
             Self::BelowStoredWork { .. } => "below_stored_work",
             Self::BelowMinimumWork { .. } => "below_minimum_work",
+            Self::UnresolvedName { .. } => "unresolved_name",
             Self::NoReadyPeer => "no_ready_peer",
             Self::StaleChain { .. } => "stale_chain",
             Self::FutureChain { .. } => "future_chain",

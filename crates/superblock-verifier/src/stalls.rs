@@ -27,6 +27,7 @@ impl Evidence {
     pub(crate) fn discard_timeouts(&mut self) {
         for peer in &mut self.peers {
             peer.failed_replicas.clear();
+            peer.addressless_replicas.clear();
             peer.windows
                 .iter_mut()
                 .filter(|window| **window == Window::Closed)

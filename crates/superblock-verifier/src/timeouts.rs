@@ -26,9 +26,6 @@ const WASTED_BYTE_ALLOWANCE: u32 = 32_768;
 /// A retry that is later than this starts a new attempt.
 const RETRY_TOLERANCE: Duration = Duration::from_millis(250);
 
-/// The longest lookup that delays a window, unless the timers [await lookups](Timeouts::restart_timers). A resolver repeats a lost query after 5 s.
-const LOOKUP_LIMIT: Duration = Duration::from_secs(6);
-
 /// An overloaded node keeps a handshake queued for longer. A proxy or a load balancer without a backend closes it sooner.
 const MINIMUM_QUEUE_DURATION: Duration = Duration::from_secs(1);
 
@@ -114,21 +111,19 @@ impl Timer {
         &self,
         scale: f64,
         machines: &BTreeMap<Endpoint, MachineRecord>,
-        awaits_lookups: bool,
+        awaits_overloaded_machines: bool,
         restarted_at: Duration,
     ) -> Option<Duration> {
-        let machine = machines
-            .get(&self.endpoint)
-            .filter(|machine| !(awaits_lookups && machine.is_lookup_pending && !machine.has_lookup_result))?;
+        let machine = machines.get(&self.endpoint).filter(|machine| machine.lookup_start.is_none())?;
         let [window, attempt_duration] = [self.limit.window, self.limit.attempt_duration].map(|duration| {
             Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok()?.checked_add(self.extension)
         });
         let attempt_end =
             self.updated_at.checked_add(attempt_duration?.saturating_sub(self.counted_duration))?;
         let attempt_end = attempt_end.max(self.attempt_start.checked_add(attempt_duration?)?);
-        let start = self.first_sent_at?.max(machine.lookup_end.unwrap_or_default());
+        let start = self.first_sent_at?.max(machine.lookup_end);
         let time = attempt_end.max(start.checked_add(window?)?);
-        let time = if awaits_lookups && machine.may_be_overloaded() {
+        let time = if awaits_overloaded_machines && machine.may_be_overloaded() {
             time.max(restarted_at.max(self.restarted_at).saturating_add(self.overload_deadline))
         } else {
             time
@@ -142,14 +137,10 @@ struct MachineRecord {
     wasted_byte_count: u32,
     /// The time beyond their limits that its answers have taken, thanks to restarts.
     overtime: Duration,
-    /// The end of the first lookup of its name, before which nothing is really sent.
-    lookup_end: Option<Duration>,
-    /// Whether its latest lookup has had no definite result.
-    is_lookup_pending: bool,
-    /// Whether that lookup began before the restart of the timers, when the client may have had no network.
-    is_lookup_outdated: bool,
-    /// Whether a lookup that is not outdated has ended.
-    has_lookup_result: bool,
+    /// Set while it has no address, to the start of its first lookup.
+    lookup_start: Option<Duration>,
+    /// The time at which it got its address, before which nothing was really sent.
+    lookup_end: Duration,
     /// The run time of its latest completed connect.
     connected_at: Option<Duration>,
     /// Whether a connection has failed in a way that no overload explains.
@@ -181,7 +172,7 @@ pub struct Timeouts {
     /// The lowest that any peer has shown, so that slow peers cannot lengthen their own timeouts.
     round_trip: Option<Duration>,
     backlog: Option<Backlog>,
-    awaits_lookups: bool,
+    awaits_overloaded_machines: bool,
     restarted_at: Duration,
 }
 
@@ -239,8 +230,8 @@ impl Timeouts {
         id
     }
 
-    /// Keeps `id` from expiring within `deadline` of [`Self::restart_timers`] if its machine completes connects. Like the wait
-    /// for lookups, that applies only with `awaits_lookups`.
+    /// Keeps `id` from expiring within `deadline` of [`Self::restart_timers`] if its machine completes connects. That
+    /// applies only with `awaits_overloaded_machines`.
     pub(crate) fn set_overload_deadline(&mut self, id: RequestId, deadline: Duration) {
         self.timers.entry(id).and_modify(|timer| timer.overload_deadline = deadline);
     }
@@ -283,25 +274,32 @@ impl Timeouts {
         }
     }
 
-    /// Records that a lookup for `endpoint` has begun or ended. No window starts during the first.
+    /// Records that `endpoint` waits for an address, or has got one. Its requests do not expire in between, and their
+    /// time starts afterwards.
     pub fn record_lookup(&mut self, endpoint: Endpoint, is_pending: bool) {
-        let time =
-            if is_pending { self.clock.now() + LOOKUP_LIMIT } else { self.clock.compute_window_start() };
-        let machine = self.machines.entry(endpoint).or_default();
-        let is_awaited = self.awaits_lookups && !machine.has_lookup_result;
-        machine.is_lookup_pending = is_pending;
-        machine.has_lookup_result |= !is_pending && !std::mem::take(&mut machine.is_lookup_outdated);
-        machine.lookup_end =
-            Some(machine.lookup_end.filter(|_| !is_awaited).map_or(time, |end| end.min(time)));
+        let (machine, now) = (self.machines.entry(endpoint).or_default(), self.clock.now());
+        if is_pending {
+            machine.lookup_start.get_or_insert(now);
+        } else if machine.lookup_start.take().is_some() {
+            machine.lookup_end = self.clock.compute_window_start();
+            for timer in self.timers.values_mut().filter(|timer| timer.endpoint == endpoint) {
+                timer.update_count(now);
+                timer.counted_duration = Duration::ZERO;
+            }
+        }
     }
 
-    /// Discards the time that has counted against the open requests, the expired ones included. With `awaits_lookups`,
-    /// no request expires from now on during a lookup for its machine, up to the first that begins from now on.
-    pub(crate) fn restart_timers(&mut self, awaits_lookups: bool) {
-        (self.awaits_lookups, self.restarted_at) = (awaits_lookups, self.clock.now());
-        for machine in self.machines.values_mut() {
-            (machine.has_lookup_result, machine.is_lookup_outdated) = (false, machine.is_lookup_pending);
-        }
+    /// Returns whether `endpoint` has waited for an address for a whole `window` since [`Self::restart_timers`].
+    pub(crate) fn has_lookup_expired(&self, endpoint: Endpoint, window: Duration) -> bool {
+        self.machines.get(&endpoint).and_then(|machine| machine.lookup_start).is_some_and(|start| {
+            let duration = self.clock.now().saturating_sub(start.max(self.restarted_at));
+            duration.div_f64(self.compute_scale()) >= window
+        })
+    }
+
+    /// Discards the time that has counted against the open requests, the expired ones included.
+    pub(crate) fn restart_timers(&mut self, awaits_overloaded_machines: bool) {
+        (self.awaits_overloaded_machines, self.restarted_at) = (awaits_overloaded_machines, self.clock.now());
         for timer in self.timers.values_mut() {
             timer.update_count(self.clock.now());
             (timer.counted_duration, timer.has_expired) = (Duration::ZERO, false);
@@ -483,7 +481,7 @@ impl Timeouts {
         timer.estimate_expiry_time(
             self.compute_scale(),
             &self.machines,
-            self.awaits_lookups,
+            self.awaits_overloaded_machines,
             self.restarted_at,
         )
     }

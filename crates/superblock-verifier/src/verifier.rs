@@ -149,6 +149,20 @@ impl Verifier {
         self.stall_claims();
     }
 
+    /// Records that a lookup has given `endpoint` no address. None of its requests expires before [`Self::record_address`].
+    pub fn record_failed_lookup(&mut self, endpoint: Endpoint) {
+        self.timeouts.record_lookup(endpoint, true);
+        if self.timeouts.has_lookup_expired(endpoint, self.evidence.policy.claim_timeout) {
+            self.evidence.peers[endpoint.peer].addressless_replicas.insert(endpoint.replica);
+        }
+    }
+
+    /// Records that `endpoint` has an address. If it had none, its window starts now.
+    pub fn record_address(&mut self, endpoint: Endpoint) {
+        self.timeouts.record_lookup(endpoint, false);
+        self.evidence.peers[endpoint.peer].addressless_replicas.remove(&endpoint.replica);
+    }
+
     /// Draws `count` samples of `tip` above `start_work`. It cannot be adopted until it has answered them.
     pub fn draw_samples(&mut self, tip: TipIndex, start_work: Work, count: usize) {
         let tip = &mut self.evidence.tips[tip.0];

@@ -52,8 +52,11 @@ pub enum Input<'a> {
     /// `byte_count` bytes arrived on `connection`, as part of a message or not. `None` stands for a
     /// connection of another state machine on the same link.
     Bytes { connection: Option<ConnectionId>, byte_count: usize },
-    /// The actions for `endpoint` wait for a lookup of its name, or no longer do.
+    /// `endpoint` waits for a lookup, or has got its address.
     Lookup { endpoint: Endpoint, is_pending: bool },
+    /// The machine cannot be attempted, because its latest lookup has failed in any way. The driver repeats this for each
+    /// action that it drops, until the machine has an address.
+    NoAddress(Endpoint),
     /// The names of `peer` have resolved to `count` machines.
     ReplicaCount { peer: usize, count: usize },
     /// The time of [`StateMachine::poll_timeout`] has come.
@@ -84,9 +87,4 @@ pub trait StateMachine {
     /// Returns the size of the largest message that `connection` may deliver next; 0 if it owes nothing.
     /// A longer one is an [`Input::Disconnect`], because its length is not authenticated.
     fn get_read_limit(&self, connection: ConnectionId) -> usize;
-
-    /// Returns whether `endpoint` is known to have answered a direct request with its peer's key.
-    fn is_authenticated(&self, _endpoint: Endpoint) -> bool {
-        false
-    }
 }

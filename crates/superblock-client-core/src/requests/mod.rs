@@ -419,7 +419,7 @@ impl RequestTable {
             Input::Lookup { endpoint, is_pending } => {
                 protocol.timeouts_mut().record_lookup(endpoint, is_pending)
             }
-            Input::ReplicaCount { .. } | Input::Timeout => {}
+            Input::NoAddress(_) | Input::ReplicaCount { .. } | Input::Timeout => {}
         }
         self.remove_ended_requests(protocol.timeouts_mut());
     }

@@ -35,7 +35,7 @@ pub use superblock_verifier::{
     RememberedAudit, SUSPENSION_THRESHOLD, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain,
     compute_mean_difficulty, find_stable_tip,
 };
-use superblock_verifier::{Evidence, Missing, PeerIndex, StandingClaim, TipIndex, Verifier, Window};
+use superblock_verifier::{Evidence, Missing, PeerIndex, StandingClaim, TipIndex, Verifier};
 
 use self::{
     plan::{Plan, build_plan},
@@ -333,10 +333,5 @@ impl StateMachine for SyncMachine {
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {
         self.state.table.get_read_limit(&self.state.verifier, connection)
-    }
-
-    fn is_authenticated(&self, endpoint: Endpoint) -> bool {
-        let peer = self.evidence().peers().get(endpoint.peer);
-        peer.and_then(|peer| peer.windows.get(endpoint.replica)) == Some(&Window::Answered)
     }
 }

@@ -13,7 +13,9 @@ use superblock_verifier::{
 use superblock_wire::{Request, datagram::SignedClaim, decode, message::shorten_hash};
 
 use super::{Input, SyncOptions, machines::MachineStatus, plan::ProofExtent};
-use crate::requests::{Allowance, DatagramForm, Entry, Part, Protocol, RequestTable, TrafficBudget};
+use crate::requests::{
+    Allowance, ConnectionId, DatagramForm, Entry, Part, Protocol, RequestTable, TrafficBudget,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -164,6 +166,13 @@ impl SyncState {
             && self.purposes[&id].1 == Purpose::LinkProbe
         {
             self.verifier.timeouts_mut().clock_mut().mark_read_unrequested();
+        }
+        match input {
+            Input::NoAddress(endpoint) => self.verifier.record_failed_lookup(endpoint),
+            // A proxy or a dialer shows only by a connect that it has found an address.
+            Input::Lookup { endpoint, is_pending: false }
+            | Input::Connected(ConnectionId { endpoint, .. }) => self.verifier.record_address(endpoint),
+            _ => {}
         }
         match input {
             Input::Datagram(_)

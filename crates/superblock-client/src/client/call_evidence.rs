@@ -9,9 +9,7 @@ use superblock_chain::{Consensus, Hash, Work};
 use superblock_client_core::{
     TrafficBudget,
     peers::draw_peers,
-    sync::{
-        Action, ConnectionId, Endpoint, Input, MAXIMUM_ASKED_PEERS, StateMachine, SyncMachine, SyncOutcome,
-    },
+    sync::{Action, ConnectionId, Input, MAXIMUM_ASKED_PEERS, StateMachine, SyncMachine, SyncOutcome},
 };
 use superblock_proof::Proof;
 use superblock_verifier::{Evidence, StandingClaim, TipIndex};
@@ -277,9 +275,5 @@ impl StateMachine for RecordingMachine<'_> {
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {
         self.inner.get_read_limit(connection)
-    }
-
-    fn is_authenticated(&self, endpoint: Endpoint) -> bool {
-        self.inner.is_authenticated(endpoint)
     }
 }

@@ -94,8 +94,4 @@ impl StateMachine for ProgressMachine<'_> {
     fn get_read_limit(&self, connection: ConnectionId) -> usize {
         self.machine.get_read_limit(connection)
     }
-
-    fn is_authenticated(&self, endpoint: Endpoint) -> bool {
-        self.machine.is_authenticated(endpoint)
-    }
 }

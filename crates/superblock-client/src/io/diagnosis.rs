@@ -12,8 +12,6 @@ use super::{Session, classify_error};
 const MINIMUM_SILENCE: Duration = Duration::from_secs(2);
 /// A running call names the cause of a silence after this time, which exceeds the window of a peer.
 const EARLY_DIAGNOSIS_DELAY: Duration = Duration::from_secs(5);
-/// A send does not count so much time in lookups as silence. A resolver repeats a lost query after 5 s.
-const LOOKUP_ALLOWANCE: Duration = Duration::from_secs(6);
 /// Foreign replies from so many peers, or from most of a shorter list, confirm a portal. Fewer may be hostile.
 const PORTAL_PEER_COUNT: usize = 12;
 
@@ -57,6 +55,7 @@ pub(super) enum Contact {
 pub(super) struct ContactLog {
     /// Whether a peer has answered, which shows that the network works.
     pub(super) has_answer: bool,
+    /// Whether actions wait for a lookup. That time is no silence.
     pub(super) has_pending_lookup: bool,
     /// By peer.
     pub(super) contacts: BTreeMap<usize, Contact>,
@@ -167,12 +166,11 @@ impl NetworkMonitor {
 
     /// Returns once [`Self::diagnose_early`] names a cause.
     pub(crate) async fn wait_for_failure(&self) {
-        let (mut duration, mut lookup_duration) = (Duration::ZERO, Duration::ZERO);
-        while self.diagnose_early(duration - lookup_duration.min(LOOKUP_ALLOWANCE)).is_none() {
+        let mut duration = Duration::ZERO;
+        while self.diagnose_early(duration).is_none() {
             sleep(CLOCK_POLL_INTERVAL).await;
-            duration += CLOCK_POLL_INTERVAL;
-            if self.log.borrow().has_pending_lookup {
-                lookup_duration += CLOCK_POLL_INTERVAL;
+            if !self.log.borrow().has_pending_lookup {
+                duration += CLOCK_POLL_INTERVAL;
             }
         }
     }

@@ -104,13 +104,21 @@ async fn connect_through_proxy(
     let (user_name, password) = (peer.key.to_string(), format!("{password:032x}"));
     match Socks5Stream::connect_with_password_and_socket(stream, target, &user_name, &password).await {
         Ok(tunnel) => Ok(tunnel.into_inner().stream),
-        Err(cause @ (ConnectionRefused | HostUnreachable | NetworkUnreachable | AddressTypeNotSupported)) => {
+        // Tor gives this reply for a failed lookup too.
+        Err(cause @ HostUnreachable) if matches!(peer.host, Host::Name(_)) => {
+            Err(io::Error::new(io::ErrorKind::NotFound, cause))
+        }
+        Err(cause @ (ConnectionRefused | HostUnreachable)) => {
             Err(io::Error::new(io::ErrorKind::HostUnreachable, cause))
         }
-        // Neither reply shows that the proxy has contacted the peer.
-        Err(cause @ (GeneralSocksServerFailure | ConnectionNotAllowedByRuleset)) => {
-            Err(io::Error::new(io::ErrorKind::NetworkDown, cause))
-        }
+        // None of these replies shows that the proxy has contacted the peer.
+        Err(
+            cause @ (GeneralSocksServerFailure
+            | ConnectionNotAllowedByRuleset
+            | NetworkUnreachable
+            | CommandNotSupported
+            | AddressTypeNotSupported),
+        ) => Err(io::Error::new(io::ErrorKind::NetworkDown, cause)),
         Err(cause) => Err(io::Error::other(cause)),
     }
 }

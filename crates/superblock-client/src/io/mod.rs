@@ -37,7 +37,7 @@ use superblock_client_core::{
     },
 };
 use superblock_net::{
-    dial::{is_resource_exhaustion, is_temporary_lookup_failure},
+    dial::is_resource_exhaustion,
     transport::{ByteCounter, TransportError},
 };
 use superblock_wire::{Host, PeerAddress};
@@ -46,7 +46,7 @@ use tokio::sync::watch;
 use self::{
     connection::PeerConnection,
     diagnosis::{Contact, ContactLog},
-    directory::{Directory, LookupResult},
+    directory::{Directory, Dispatch, LookupResult},
     firewall::FirewallMonitor,
     proxy::{GreetingFlag, ProxyMonitor},
     read_pass::ReadPass,
@@ -133,7 +133,7 @@ impl Session {
         peers.map(|peer| self.get_address(Endpoint { peer, replica: 0 }).clone()).collect()
     }
 
-    /// Returns the listed addresses whose lookups had no definite result when the last state machine ended.
+    /// Returns the listed addresses that had not resolved when the last state machine ended.
     pub(crate) fn list_unresolved_addresses(&self) -> Vec<PeerAddress> {
         self.directory.list_unresolved_addresses()
     }
@@ -248,7 +248,6 @@ impl Session {
             on_input(&input);
             now = self.environment.clock.get_elapsed_time().saturating_sub(start);
             machine.handle_input(now, input);
-            self.directory.record_authentications(|endpoint| machine.is_authenticated(endpoint));
             tokio::task::coop::consume_budget().await;
         }
     }
@@ -256,9 +255,13 @@ impl Session {
     /// An action whose endpoint is being resolved is performed after that.
     pub(crate) fn perform_action(&mut self, action: Action) {
         let now = self.environment.clock.get_elapsed_time();
-        match self.directory.defer_action(action, &self.routes.has_route, now) {
-            None => {}
-            Some(Action::SendDatagram { endpoint, datagram }) => {
+        let action = match self.directory.dispatch_action(action, &self.routes.has_route) {
+            Dispatch::Ready(action) => action,
+            Dispatch::Deferred => return,
+            Dispatch::NoAddress(action, cause) => return self.drop_action(action, cause),
+        };
+        match action {
+            Action::SendDatagram { endpoint, datagram } => {
                 self.datagram_socket =
                     self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
                 self.datagram_endpoints.insert(endpoint);
@@ -275,7 +278,7 @@ impl Session {
                     None => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
                 }
             }
-            Some(Action::Connect { connection }) => {
+            Action::Connect { connection } => {
                 self.contact_log
                     .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Pending));
                 let addresses = self.record_routes(connection.endpoint);
@@ -292,12 +295,12 @@ impl Session {
                     PeerConnection::new(stream, genesis_hash, target.key, counter, routes, greeting, now),
                 ));
             }
-            Some(Action::Send { connection, request }) => {
+            Action::Send { connection, request } => {
                 if let Some((_, open)) = self.connections.iter_mut().find(|(id, _)| *id == connection) {
                     open.queue_request(request);
                 }
             }
-            Some(Action::Close { connection }) => self.connections.retain(|(id, _)| *id != connection),
+            Action::Close { connection } => self.connections.retain(|(id, _)| *id != connection),
         }
     }
 
@@ -318,7 +321,7 @@ impl Session {
         self.has_received_datagram || self.contact_log.borrow().has_answer
     }
 
-    /// If a check is due, updates the lookups that new routes have outdated, and returns the interrupted connections.
+    /// If a check is due, adds the machines that have gained a route, and returns the interrupted connections.
     fn check_routes(&mut self) -> Vec<ConnectionId> {
         let now = self.environment.clock.get_elapsed_time();
         if !self.routes.start_check(now) {
@@ -327,12 +330,6 @@ impl Session {
         for peer in self.directory.add_routed_addresses(&self.routes.has_route) {
             let count = self.directory.count_replicas(peer);
             self.events.push_back(Event::Other(Input::ReplicaCount { peer, count }));
-        }
-        let untranslated_endpoints = self.directory.list_untranslated_endpoints(now);
-        if !untranslated_endpoints.is_empty() && self.has_answer() && self.routes.has_ipv6_route() {
-            for endpoint in untranslated_endpoints {
-                self.directory.start_lookup(endpoint, Vec::new(), &self.routes.has_route, now);
-            }
         }
         let interrupted = self.connections.iter().filter(|(id, connection)| {
             self.is_interrupted(id.endpoint)
@@ -361,6 +358,10 @@ impl Session {
         let is_greeting_pending =
             self.connections.iter().any(|(id, open)| *id == connection && open.greeting.is_pending());
         let failure = match error {
+            TransportError::Io(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.events.push_back(Event::Other(Input::NoAddress(connection.endpoint)));
+                ConnectionFailure::Local
+            }
             _ if is_greeting_pending && self.has_answer() => ConnectionFailure::Local,
             TransportError::Io(error)
                 if self.firewall.record_connection_error(connection.endpoint, error)
@@ -386,38 +387,30 @@ impl Session {
         ));
     }
 
-    fn finish_lookup(&mut self, lookup: LookupResult) {
-        let LookupResult { endpoint, is_reported, result, actions } = lookup;
-        // After a temporary failure the name is still being resolved, and the next action repeats the lookup.
-        let is_pending = result.as_ref().is_err_and(is_temporary_lookup_failure);
-        if let Err(error) = &result
-            && is_pending
-        {
-            let now = self.environment.clock.get_elapsed_time();
-            self.directory.delay_lookup(endpoint, error, now, self.has_answer());
-        }
-        let is_name = matches!(self.directory.get_listed_address(endpoint).host, Host::Name(_));
-        self.events.extend(
-            (is_reported || is_name || is_pending)
-                .then_some(Event::Other(Input::Lookup { endpoint, is_pending })),
-        );
-        let (peer, count) = (endpoint.peer, self.directory.count_replicas(endpoint.peer));
-        let is_resolved = is_name && result.is_ok();
-        self.events.extend(is_resolved.then_some(Event::Other(Input::ReplicaCount { peer, count })));
-        for action in actions {
-            match (&result, action) {
-                (Ok(()), action) => self.perform_action(action),
-                (Err(error), Action::SendDatagram { endpoint, .. }) if !is_pending => {
-                    self.fail_datagram(endpoint, error)
-                }
-                (Err(error), Action::Connect { connection }) => {
-                    self.contact_log.send_modify(|log| log.record_contact(peer, Contact::Unreachable));
-                    let kind = if is_pending { io::ErrorKind::NotFound } else { error.kind() };
-                    self.fail_connection(connection, &io::Error::from(kind).into(), error.to_string());
-                }
-                (Err(_), _) => {}
+    /// Reports that `action` was not performed, because its machine has no address.
+    fn drop_action(&mut self, action: Action, cause: String) {
+        match action {
+            Action::SendDatagram { endpoint, .. } => self
+                .events
+                .extend([Input::NoAddress(endpoint), Input::UnsentDatagram(endpoint)].map(Event::Other)),
+            Action::Connect { connection } => {
+                self.contact_log
+                    .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Unreachable));
+                self.fail_connection(connection, &io::Error::from(io::ErrorKind::NotFound).into(), cause);
             }
+            Action::Send { .. } | Action::Close { .. } => {}
         }
+    }
+
+    fn finish_lookup(&mut self, LookupResult { endpoint, is_reported, actions }: LookupResult) {
+        if self.directory.find_resolved_address(endpoint).is_some() {
+            let is_name = matches!(self.directory.get_listed_address(endpoint).host, Host::Name(_));
+            let (peer, count) = (endpoint.peer, self.directory.count_replicas(endpoint.peer));
+            let input = Input::Lookup { endpoint, is_pending: false };
+            self.events.extend(is_reported.then_some(Event::Other(input)));
+            self.events.extend(is_name.then_some(Event::Other(Input::ReplicaCount { peer, count })));
+        }
+        actions.into_iter().for_each(|action| self.perform_action(action));
     }
 }
 

@@ -86,7 +86,7 @@ impl Session {
         context: &mut Context<'_>,
         get_read_limit: impl Fn(ConnectionId) -> usize,
     ) -> Option<Event> {
-        while let Poll::Ready(result) = self.directory.poll_lookups(context, &*self.environment.clock) {
+        while let Poll::Ready(result) = self.directory.poll_lookups(context) {
             self.finish_lookup(result);
         }
         let is_pending = self.directory.has_pending_lookup();

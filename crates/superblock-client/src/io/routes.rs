@@ -76,12 +76,6 @@ impl RouteMonitor {
             .all(|_| (self.find_source_address)(address).is_some_and(|other| other != source))
     }
 
-    /// Returns whether the device has an IPv6 default route, or has had a route to a recorded IPv6 address.
-    pub(super) fn has_ipv6_route(&self) -> bool {
-        self.addresses.iter().any(|(address, had_route)| address.is_ipv6() && *had_route)
-            || (self.has_route)(DEFAULT_ROUTE_ADDRESSES[1])
-    }
-
     /// Returns true at most once per [`CHECK_INTERVAL`] of the clock reading `now`.
     pub(super) fn start_check(&mut self, now: Duration) -> bool {
         let is_due = now >= self.next_check_time;

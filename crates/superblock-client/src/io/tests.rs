@@ -187,46 +187,64 @@ async fn an_address_that_gains_its_route_after_the_lookup_becomes_a_machine() {
     assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }).host, Host::Ip(addresses[0]));
 }
 
-#[tokio::test]
-async fn a_failed_nat64_discovery_is_a_pending_lookup_on_an_ipv6_network() {
-    for has_ipv6 in [true, false] {
-        let (recovery_flag, has_recovered) = create_flag();
-        let resolver = Arc::new(move |_: &str| match has_recovered() {
-            true => Ok(vec!["64:ff9b::192.0.0.170".parse().unwrap()]),
-            false => Err(io::ErrorKind::TimedOut.into()),
-        });
-        let routes = RouteMonitor::new(move |address| has_ipv6 && address.is_ipv6());
-        let mut session = create_resolved_session("192.0.2.7", resolver, routes).await;
-        session.has_received_datagram = true;
-        for is_pending in [true, false] {
-            recovery_flag.store(!is_pending, Relaxed);
-            let mut has_input = false;
-            // This outlasts the second backoff.
-            for _ in 0..12 {
-                has_input = has_input
-                    || read_inputs(&mut session)
-                        .await
-                        .contains(&Input::Lookup { endpoint: ENDPOINT, is_pending });
-            }
-            assert_eq!(has_input, has_ipv6, "is_pending {is_pending}");
+/// Repeats a datagram until its machine has an address, and returns that.
+async fn wait_for_address(session: &mut Session) -> IpAddr {
+    loop {
+        session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
+        if read_inputs(session).await.contains(&Input::Lookup { endpoint: ENDPOINT, is_pending: false }) {
+            return session.directory.find_resolved_address(ENDPOINT).unwrap().ip();
         }
-        let expected_address = if has_ipv6 { "64:ff9b::192.0.2.7" } else { "192.0.2.7" };
-        assert_eq!(session.directory.get_target(ENDPOINT).host, Host::Ip(expected_address.parse().unwrap()));
+    }
+}
+
+/// The first answer of each case lacks the AAAA records, as when only their query fails.
+#[tokio::test]
+async fn a_host_without_a_routed_address_has_none_until_a_later_lookup_gives_one() {
+    for (host, first_answer, second_answer, expected) in [
+        ("dual.test", "192.0.2.7", "2001:db8::7", "2001:db8::7"),
+        ("192.0.2.7", "192.0.0.170", "64:ff9b::192.0.0.170", "64:ff9b::192.0.2.7"),
+    ] {
+        let (recovery_flag, has_recovered) = create_flag();
+        let resolver = Arc::new(move |_: &str| {
+            Ok(vec![if has_recovered() { second_answer } else { first_answer }.parse().unwrap()])
+        });
+        let routes = RouteMonitor::new(|address| address.is_ipv6());
+        let mut session = create_resolved_session(host, resolver, routes).await;
+        session.perform_action(Action::Connect { connection: CONNECTION });
+        let inputs = read_inputs(&mut session).await;
+        let is_local =
+            |input: &Input| matches!(input, Input::Disconnect { failure: ConnectionFailure::Local, .. });
+        assert!(
+            inputs.contains(&Input::NoAddress(ENDPOINT)) && inputs.iter().any(is_local),
+            "{host}: {inputs:?}"
+        );
+        recovery_flag.store(true, Relaxed);
+        assert_eq!(wait_for_address(&mut session).await, expected.parse::<IpAddr>().unwrap());
     }
 }
 
 #[tokio::test]
-async fn the_only_address_of_a_host_becomes_a_new_machine_when_it_gains_its_route() {
+async fn a_listed_ipv6_address_becomes_a_new_machine_when_it_gains_its_route() {
+    let (route_flag, has_route) = create_flag();
+    let routes = RouteMonitor::new(move |_| has_route());
+    let mut session = create_resolved_session("[2001:db8::7]", Arc::new(|_| Ok(Vec::new())), routes).await;
+    read_inputs(&mut session).await;
+    route_flag.store(true, Relaxed);
+    std::thread::sleep(Duration::from_millis(110));
+    assert_eq!(read_inputs(&mut session).await, [Input::ReplicaCount { peer: 0, count: 2 }]);
+    assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }), session.get_address(ENDPOINT));
+}
+
+#[tokio::test]
+async fn a_name_or_an_ipv4_address_is_used_once_it_gains_its_route() {
     let address: IpAddr = [192, 0, 2, 7].into();
     for host in ["single.test", "192.0.2.7"] {
         let (route_flag, has_route) = create_flag();
         let routes = RouteMonitor::new(move |_| has_route());
         let mut session = create_resolved_session(host, Arc::new(move |_| Ok(vec![address])), routes).await;
-        read_inputs(&mut session).await;
+        assert_eq!(session.directory.find_resolved_address(ENDPOINT), None, "{host}");
         route_flag.store(true, Relaxed);
-        std::thread::sleep(Duration::from_millis(110));
-        assert_eq!(read_inputs(&mut session).await, [Input::ReplicaCount { peer: 0, count: 2 }], "{host}");
-        assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }).host, Host::Ip(address));
+        assert_eq!(wait_for_address(&mut session).await, address, "{host}");
     }
 }
 
@@ -239,107 +257,6 @@ impl crate::Clock for ManualClock {
 
     fn get_unix_time(&self) -> u64 {
         0
-    }
-}
-
-/// Looks up the host of `replica` at the clock reading `seconds`. Returns its address, or `None` after a temporary failure.
-async fn resolve_replica(directory: &mut Directory, replica: usize, seconds: u64) -> Option<IpAddr> {
-    let (endpoint, clock) = (Endpoint { peer: 0, replica }, ManualClock(Duration::from_secs(seconds)));
-    directory.start_lookup(endpoint, Vec::new(), &RouteMonitor::new(|_| true).has_route, clock.0);
-    let result = poll_fn(|context| directory.poll_lookups(context, &clock)).await.result;
-    assert!(result.as_ref().err().is_none_or(is_temporary_lookup_failure), "{result:?}");
-    directory.find_resolved_address(endpoint).map(|address| address.ip())
-}
-
-#[tokio::test]
-async fn a_failed_address_family_is_an_unresolved_machine_unless_the_resolver_lacks_that_family() {
-    use superblock_net::dial::{MissingFamily::*, PartialLookup};
-    let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
-    for (missing_family, final_addresses, expected) in [
-        (Failed, Some(vec![ipv4, ipv6]), Some(ipv6)),
-        (Failed, Some(vec![ipv4]), Some(ipv4)),
-        (Failed, None, None),
-        (Unsupported, Some(vec![ipv4, ipv6]), Some(ipv6)),
-        (Unsupported, None, Some(ipv4)),
-    ] {
-        let (recovery_flag, has_recovered) = create_flag();
-        let resolver = Arc::new(move |_: &str| {
-            let partial = PartialLookup { addresses: vec![ipv4], missing_family };
-            let addresses = final_addresses.clone().filter(|_| has_recovered());
-            addresses.ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, partial))
-        });
-        let peer = PeerAddress {
-            host: "dual.test".parse().unwrap(),
-            ..PeerAddress::new(PublicKey([1; 32]), (ipv4, 1).into())
-        };
-        let mut directory = Directory::new(&[peer], Some(resolver));
-        assert_eq!(resolve_replica(&mut directory, 0, 0).await, Some(ipv4));
-        assert_eq!(directory.count_replicas(0), 2);
-        directory.record_authentications(|endpoint| endpoint.replica == 0);
-        assert_eq!(resolve_replica(&mut directory, 1, 2).await, None);
-        recovery_flag.store(true, Relaxed);
-        assert_eq!(resolve_replica(&mut directory, 1, 40).await, expected, "{missing_family:?}");
-        assert_eq!(directory.count_replicas(0), 2);
-        assert_eq!(directory.list_unresolved_addresses().len(), usize::from(expected.is_none()));
-    }
-}
-
-/// Until the resolver recovers, its results are those of one that never answers AAAA queries.
-async fn check_ipv6_lookup_outage(has_ipv4_answer: bool) {
-    use superblock_net::dial::{MissingFamily, PartialLookup};
-    let [ipv4, ipv6]: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
-    let (recovery_flag, has_recovered) = create_flag();
-    let resolver = Arc::new(move |_: &str| {
-        let partial = PartialLookup { addresses: vec![ipv4], missing_family: MissingFamily::Unsupported };
-        has_recovered()
-            .then(|| vec![ipv4, ipv6])
-            .ok_or_else(|| io::Error::new(io::ErrorKind::TimedOut, partial))
-    });
-    let peer = format!("{}@dual.test:1", PublicKey([1; 32])).parse().unwrap();
-    let mut directory = Directory::new(&[peer], Some(resolver));
-    assert_eq!(resolve_replica(&mut directory, 0, 0).await, Some(ipv4));
-    assert_eq!(resolve_replica(&mut directory, 1, 2).await, None);
-    directory.record_authentications(|endpoint| has_ipv4_answer && endpoint.replica == 0);
-    let address = resolve_replica(&mut directory, 1, 4).await;
-    assert_ne!(address, Some(ipv4), "T28: the IPv4 address replaced the unresolved IPv6 machine");
-    recovery_flag.store(true, Relaxed);
-    assert_eq!(resolve_replica(&mut directory, 1, 8).await, Some(ipv6));
-}
-
-#[tokio::test]
-async fn a_failure_of_all_ipv6_lookups_for_over_3_s_hides_no_machine() {
-    check_ipv6_lookup_outage(false).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "T28: the IPv4 address replaced the unresolved IPv6 machine")]
-async fn a_failure_of_all_ipv6_lookups_hides_no_replica_of_an_answering_ipv4_machine() {
-    check_ipv6_lookup_outage(true).await;
-}
-
-#[tokio::test]
-async fn an_authenticated_address_ends_the_repeated_lookup_of_an_ambiguous_name() {
-    use superblock_net::dial::{MissingFamily, PartialLookup};
-    let address: IpAddr = "192.0.2.7".parse().unwrap();
-    let (outage_flag, has_outage) = create_flag();
-    let resolver = Arc::new(move |_: &str| {
-        let partial = PartialLookup { addresses: vec![address], missing_family: MissingFamily::Ambiguous };
-        Err(if has_outage() {
-            io::ErrorKind::TimedOut.into()
-        } else {
-            io::Error::new(io::ErrorKind::TimedOut, partial)
-        })
-    });
-    let peer = format!("{}@node.test:1", PublicKey([1; 32])).parse().unwrap();
-    let mut directory = Directory::new(&[peer], Some(resolver));
-    assert_eq!(resolve_replica(&mut directory, 0, 0).await, Some(address));
-    outage_flag.store(true, Relaxed);
-    let (endpoint, clock) = (Endpoint { peer: 0, replica: 1 }, ManualClock(Duration::ZERO));
-    for is_authenticated in [false, true] {
-        directory.start_lookup(endpoint, Vec::new(), &RouteMonitor::new(|_| true).has_route, clock.0);
-        directory.record_authentications(|endpoint| is_authenticated && endpoint.replica == 0);
-        let result = poll_fn(|context| directory.poll_lookups(context, &clock)).await.result;
-        assert_eq!(result.is_ok(), is_authenticated);
     }
 }
 
@@ -399,12 +316,15 @@ async fn a_proxy_that_closes_is_a_local_failure_only_before_the_connect_request(
 }
 
 #[tokio::test]
-async fn a_general_failure_of_the_proxy_is_local_and_a_refusal_is_not() {
+async fn a_reply_of_the_proxy_is_a_local_failure_unless_it_shows_an_attempt() {
     for (reply_code, expected) in [
         (1, ConnectionFailure::Local),
         (2, ConnectionFailure::Local),
+        (3, ConnectionFailure::Local),
+        (4, ConnectionFailure::Unreachable),
         (5, ConnectionFailure::Unreachable),
-        (8, ConnectionFailure::Unreachable),
+        (7, ConnectionFailure::Local),
+        (8, ConnectionFailure::Local),
     ] {
         let (mut session, proxy) = create_proxy_session().await;
         tokio::spawn(async move {

@@ -117,8 +117,8 @@ pub struct SyncReport {
     pub state_recovery: Option<String>,
     /// Set if the state could not be written. The tip is valid, and the next sync writes again.
     pub save_error: Option<String>,
-    /// The peers whose unserved claims caused `silent_higher_claim`, or whose addresses had not resolved at the
-    /// `deadline`. Report them to the list's publisher.
+    /// The peers whose unserved claims caused `silent_higher_claim`, or whose missing addresses caused
+    /// `unresolved_name` or `deadline`. Report them to the list's publisher.
     pub stalled_peers: Vec<PeerAddress>,
     /// The contacted peers.
     pub peers: Vec<PeerSummary>,
@@ -161,6 +161,10 @@ impl SyncReport {
         if let Err(UndecidedReason::SilentHigherClaim { peers, .. }) = &outcome.result {
             let stalled = outcome.peers.iter().filter(|report| peers.contains(&report.peer));
             self.stalled_peers = stalled.map(|report| PeerSummary::new(report, session).peer).collect();
+        }
+        if let Err(UndecidedReason::UnresolvedName { machines }) = &outcome.result {
+            self.stalled_peers =
+                machines.iter().map(|machine| session.get_address(*machine).clone()).collect();
         }
         if outcome.result == Err(UndecidedReason::Deadline) && self.count_answered_peers() > 0 {
             self.stalled_peers = session.list_unresolved_addresses();
@@ -205,7 +209,7 @@ impl SyncReport {
             self.stalled_peers.iter().map(|peer| format!("{}:{}", peer.host, peer.port)).collect();
         Some(match addresses.is_empty() {
             true => reason.to_string(),
-            false if *reason == UndecidedReason::Deadline => {
+            false if matches!(reason, UndecidedReason::Deadline | UndecidedReason::UnresolvedName { .. }) => {
                 format!("{reason}; unresolved: {}", addresses.join(", "))
             }
             false => format!("{reason}; stalled: {}", addresses.join(", ")),

@@ -287,17 +287,19 @@ async fn a_dead_peer_times_out_behind_a_firewall_that_always_denies_one_carrier(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "T27: a dead peer did not time out")]
-async fn a_dead_peer_times_out_if_only_udp_becomes_denied_during_the_sync() {
+async fn a_dead_peer_causes_a_refusal_if_only_udp_becomes_denied_during_the_sync() {
     let (network, start_time) = (TestNetwork::new(8), Instant::now());
     network.peers[0].set_behavior(|_| Reaction::Ignore);
     let mut options = network.build_options();
     deny_datagrams(&mut options, move || start_time.elapsed() >= Duration::from_millis(100));
-    let height = find_adopted_height(&network, options).await.expect("T27: a dead peer did not time out");
-    assert_eq!(height, TIP_HEIGHT);
+    let client = network.open_with_options(options);
+    let report = client.sync(TIMEOUT).await.unwrap();
+    assert_eq!((report.result.unwrap_err().get_code(), report.stalled_peers), ("deadline", Vec::new()));
+    // The next sync meets the denial from its start.
+    assert_eq!(expect_verified(&client).await.tip.height, TIP_HEIGHT);
 }
 
-/// Until UDP is permitted again, the inputs are those of the expected failure of T27. A rule that passes that test fails this one.
+/// Until UDP is permitted again, the inputs are those of the previous test. A rule that adopts there fails this one.
 #[tokio::test(start_paused = true)]
 async fn a_peer_that_answers_only_datagrams_is_heard_after_a_denial_of_udp() {
     let (network, start_time) = (create_split_network(8), Instant::now());

@@ -8,6 +8,7 @@ mod hostile_peers;
 mod local_failures;
 mod many_payments;
 mod mock_peer;
+mod names;
 mod network_failure;
 mod payment;
 mod peer_list;

@@ -4,24 +4,20 @@ use std::{
     collections::BTreeSet,
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicUsize, Ordering},
-        mpsc,
-    },
-    time::{Duration, Instant},
+    sync::{Arc, Mutex},
+    time::Duration,
 };
 
-use superblock_client::{Client, ClientOptions, Environment, PeerOutcome, dial_tcp};
+use superblock_client::{Client, ClientOptions, Environment, PeerOutcome, SyncReport, dial_tcp};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, UdpSocket},
 };
 
-use crate::support::*;
+use crate::{hostile_peers::split_network, support::*};
 
 /// Returns options with real sockets, whose resolver records its names and returns loopback.
-fn build_socket_options(
+pub fn build_socket_options(
     network: &TestNetwork,
     socks5_proxy: Option<SocketAddr>,
 ) -> (ClientOptions, Arc<Mutex<Vec<String>>>) {
@@ -37,7 +33,7 @@ fn build_socket_options(
 }
 
 /// Returns a listener and a UDP socket on one free port of `ip_address`.
-async fn bind_sockets(ip_address: &str) -> Option<(TcpListener, UdpSocket)> {
+pub async fn bind_sockets(ip_address: &str) -> Option<(TcpListener, UdpSocket)> {
     for _ in 0..64 {
         let listener = TcpListener::bind((ip_address, 0)).await.ok()?;
         if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
@@ -48,7 +44,7 @@ async fn bind_sockets(ip_address: &str) -> Option<(TcpListener, UdpSocket)> {
 }
 
 /// Makes the peer at `index` serve both sockets, and lists it under `host`.
-fn listen_as(
+pub fn listen_as(
     network: &mut TestNetwork,
     index: usize,
     (listener, socket): (TcpListener, UdpSocket),
@@ -86,6 +82,7 @@ async fn read_field(stream: &mut TcpStream) -> io::Result<Vec<u8>> {
 async fn accept_socks5(
     stream: &mut TcpStream,
     asks_for_password: bool,
+    select_reply_code: impl Fn(u16) -> u8,
 ) -> io::Result<([Vec<u8>; 2], Vec<u8>, u16)> {
     let method = if asks_for_password { 2 } else { 0 };
     assert!(stream.read_u8().await? == 5 && read_field(stream).await?.contains(&method));
@@ -104,7 +101,7 @@ async fn accept_socks5(
     let mut host = vec![0; length.into()];
     stream.read_exact(&mut host).await?;
     let port = stream.read_u16().await?;
-    stream.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]).await?;
+    stream.write_all(&[5, select_reply_code(port), 0, 1, 0, 0, 0, 0, 0, 0]).await?;
     Ok((credentials, host, port))
 }
 
@@ -157,7 +154,7 @@ async fn proxy_carries_everything_and_its_failure_causes_no_direct_connection() 
         for asks_for_password in [true, true, false].into_iter().cycle() {
             let mut stream = proxy.accept().await.unwrap().0;
             let Ok(([user_name, password], host, requested_port)) =
-                accept_socks5(&mut stream, asks_for_password).await
+                accept_socks5(&mut stream, asks_for_password, |_| 0).await
             else {
                 continue;
             };
@@ -275,36 +272,6 @@ async fn assert_each_machine_is_heard(lagging_height: u64) {
     }
 }
 
-#[tokio::test]
-async fn name_that_never_resolves_is_a_silent_peer_with_one_lookup_thread() {
-    let mut network = TestNetwork::new(9);
-    network.disable_relays();
-    for index in 1..9 {
-        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "127.0.0.1");
-    }
-    network.network_file.peers[0].host = "dead.test".parse().unwrap();
-    let (mut options, lookup_count) = (build_socket_options(&network, None).0, Arc::new(AtomicUsize::new(0)));
-    // The lookup ends with the test, when `_sender` is dropped.
-    let (_sender, receiver) = mpsc::channel::<()>();
-    let shared = (lookup_count.clone(), Mutex::new(receiver));
-    options.environment.resolver = Arc::new(move |_| {
-        shared.0.fetch_add(1, Ordering::Relaxed);
-        shared.1.lock().unwrap().recv().map(|()| Vec::new()).map_err(io::Error::other)
-    });
-    options.sync.peer_count = 9;
-    // By default, a resolver that does not answer may be the phone's fault.
-    let report = network.open_with_options(options.clone()).sync(Duration::from_secs(13)).await.unwrap();
-    assert_eq!(report.result.unwrap_err().get_code(), "deadline");
-    options.sync.supporter_count = 12;
-    let client = network.open_with_options(options);
-    for _ in 0..3 {
-        let report = client.sync(TIMEOUT).await.unwrap();
-        assert!(report.result.is_ok());
-        assert_eq!(report.peers.iter().filter(|peer| peer.outcome == PeerOutcome::Silent).count(), 1);
-    }
-    assert_eq!(lookup_count.load(Ordering::Relaxed), 1);
-}
-
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn peer_sends_no_segment_above_the_smallest_path() {
@@ -314,180 +281,6 @@ async fn peer_sends_no_segment_above_the_smallest_path() {
     let _stream = dial_tcp(&Environment::default(), &network.network_file.peers[0]).await.unwrap();
     let accepted = listener.accept().await.unwrap().0;
     assert!(socket2::SockRef::from(&accepted).tcp_mss().unwrap() <= 1280 - 60);
-}
-
-/// Returns one honest peer that is listed by name, and seven on a lighter fork.
-async fn create_network_with_honest_name() -> TestNetwork {
-    let mut network = TestNetwork::new(8);
-    network.disable_relays();
-    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 600, TIP_HEIGHT - 500)));
-    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
-    for index in 0..8 {
-        let host = if index == 0 { "slow.test" } else { "127.0.0.1" };
-        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), host);
-    }
-    network
-}
-
-#[tokio::test]
-async fn only_a_definite_failure_of_a_lookup_counts_against_its_peer() {
-    for (message, expected_height) in [
-        ("Temporary failure in name resolution", TIP_HEIGHT),
-        ("Name or service not known", TIP_HEIGHT - 500),
-    ] {
-        let network = create_network_with_honest_name().await;
-        let (mut options, end_time) =
-            (build_socket_options(&network, None).0, Instant::now() + Duration::from_secs(12));
-        options.environment.resolver = Arc::new(move |_| match Instant::now() < end_time {
-            true => Err(io::Error::other(format!("failed to lookup address information: {message}"))),
-            false => Ok(vec![Ipv4Addr::LOCALHOST.into()]),
-        });
-        assert_eq!(expect_verified(&network.open_with_options(options)).await.tip.height, expected_height);
-    }
-}
-
-#[tokio::test]
-async fn an_ambiguous_name_resolves_only_if_its_address_authenticates_as_the_peer() {
-    use superblock_net::dial::{MissingFamily, PartialLookup};
-    let mut network = create_network_with_honest_name().await;
-    let mut options = build_socket_options(&network, None).0;
-    options.environment.resolver = Arc::new(|_| {
-        let partial = PartialLookup {
-            addresses: vec![Ipv4Addr::LOCALHOST.into()],
-            missing_family: MissingFamily::Ambiguous,
-        };
-        Err(io::Error::new(io::ErrorKind::TimedOut, partial))
-    });
-    let client = Client::new(network.network_file.clone(), None, options.clone()).unwrap();
-    assert_eq!(expect_verified(&client).await.tip.height, TIP_HEIGHT);
-    // The address is now that of another key, as with a wildcard.
-    network.disable_relays();
-    network.network_file.peers[0].port = network.network_file.peers[1].port;
-    let report = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
-    assert_eq!(report.stalled_peers, network.network_file.peers[..1], "{report:?}");
-    assert!(report.describe_refusal().unwrap().contains("unresolved: slow.test:"), "{report:?}");
-    assert_eq!(report.result.unwrap_err().get_code(), "deadline");
-}
-
-#[tokio::test]
-async fn a_name_that_keeps_failing_temporarily_gets_few_lookups_and_is_named_in_the_refusal() {
-    let network = create_network_with_honest_name().await;
-    let (mut options, lookup_count) = (build_socket_options(&network, None).0, Arc::new(AtomicUsize::new(0)));
-    let shared_count = lookup_count.clone();
-    options.environment.resolver = Arc::new(move |_| {
-        shared_count.fetch_add(1, Ordering::Relaxed);
-        Err(io::ErrorKind::TimedOut.into())
-    });
-    let report = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
-    let lookup_count = lookup_count.load(Ordering::Relaxed);
-    assert!((2..=10).contains(&lookup_count), "lookup_count {lookup_count}");
-    assert_eq!(report.stalled_peers, network.network_file.peers[..1], "{report:?}");
-    assert!(report.describe_refusal().unwrap().contains("unresolved: slow.test:"));
-}
-
-/// A resolver repeats a lost query after 5 s.
-#[tokio::test]
-async fn time_of_a_lookup_does_not_count_against_its_peer() {
-    for delay_seconds in [0, 5, 12] {
-        let network = create_network_with_honest_name().await;
-        let mut options = build_socket_options(&network, None).0;
-        options.environment.resolver = Arc::new(move |_| {
-            std::thread::sleep(std::time::Duration::from_secs(delay_seconds));
-            Ok(vec![Ipv4Addr::LOCALHOST.into()])
-        });
-        let height = expect_verified(&network.open_with_options(options)).await.tip.height;
-        let datagram_count = network.peers[0].datagrams.lock().unwrap().len();
-        assert_eq!(height, TIP_HEIGHT, "delay_seconds {delay_seconds}, datagram_count {datagram_count}");
-    }
-}
-
-/// A resolver repeats a lost query after 5 s.
-#[tokio::test]
-async fn send_waits_for_a_slow_lookup() {
-    let mut network = TestNetwork::new(1);
-    listen_as(&mut network, 0, bind_sockets("127.0.0.1").await.unwrap(), "slow.test");
-    let mut options = build_socket_options(&network, None).0;
-    options.environment.resolver = Arc::new(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(5500));
-        Ok(vec![Ipv4Addr::LOCALHOST.into()])
-    });
-    let report = network.open_with_options(options).send(b"payment", TIMEOUT).await.unwrap();
-    assert_eq!(report.accepted_peer_count, 1, "{report:?}");
-}
-
-#[tokio::test]
-async fn call_does_not_wait_for_a_lookup_from_before_a_network_change() {
-    let mut network = TestNetwork::new(1);
-    listen_as(&mut network, 0, bind_sockets("127.0.0.1").await.unwrap(), "node.test");
-    let (mut options, lookup_start) =
-        (build_socket_options(&network, None).0, Arc::new(tokio::sync::Notify::new()));
-    // The first lookup ends with the test, when `_sender` is dropped.
-    let (_sender, receiver) = mpsc::channel::<()>();
-    let shared = (lookup_start.clone(), Mutex::new(Some(receiver)));
-    options.environment.resolver = Arc::new(move |_| {
-        let Some(receiver) = shared.1.lock().unwrap().take() else {
-            return Ok(vec![Ipv4Addr::LOCALHOST.into()]);
-        };
-        shared.0.notify_one();
-        receiver.recv().map(|()| Vec::new()).map_err(io::Error::other)
-    });
-    let client = network.open_with_options(options);
-    let (report, ()) = tokio::join!(client.send(b"payment", TIMEOUT), async {
-        lookup_start.notified().await;
-        client.notify_network_change();
-    });
-    let report = report.unwrap();
-    assert_eq!(report.accepted_peer_count, 1, "T57: {report:?}");
-    assert_eq!(expect_verified(&client).await.tip.height, TIP_HEIGHT);
-}
-
-#[cfg(target_os = "linux")]
-#[tokio::test]
-async fn list_is_requested_during_a_sync_from_a_name_with_two_addresses() {
-    let mut network = TestNetwork::new(16);
-    network.disable_relays();
-    network.network_file.publisher = Some(network.peers[0].key_pair.signing_key());
-    for index in 0..16 {
-        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), "node.test");
-        network.peers[index].peer_list.lock().unwrap().0 = 5;
-    }
-    // The window of the dead address outlasts the delay of the request for the list.
-    let mut options = build_socket_options(&network, None).0;
-    options.environment.resolver = Arc::new(|_| Ok(vec![Ipv4Addr::LOCALHOST.into(), [127, 0, 0, 2].into()]));
-    (options.sync.peer_count, options.sync.direct_peer_count) = (16, 16);
-    options.sync.claim_timeout = TIMEOUT;
-    let report = network.open_with_options(options).sync(Duration::from_secs(6)).await.unwrap();
-    assert_eq!(report.result.unwrap_err().get_code(), "deadline");
-}
-
-/// Each lookup of the last name, and each repeated one, ends only with the test.
-#[tokio::test]
-async fn list_is_fetched_during_a_sync_without_another_lookup() {
-    let (mut network, publisher) =
-        (TestNetwork::new(4), superblock_wire::KeyPair::from_private_key([200; 32]));
-    network.disable_relays();
-    network.network_file.publisher = Some(publisher.signing_key());
-    for index in 0..4 {
-        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), &format!("n{index}.test"));
-    }
-    let list = superblock_wire::PeerList::new(5, network.network_file.peers[..3].to_vec());
-    let list =
-        list.sign_with_rotations(network.network_file.genesis_hash(), &publisher, Vec::new(), &publisher);
-    let bytes = list.unwrap().to_toml();
-    network.peers.iter().for_each(|peer| *peer.peer_list.lock().unwrap() = (5, Some(bytes.clone())));
-    let mut options = build_socket_options(&network, None).0;
-    let (_sender, receiver) = mpsc::channel::<()>();
-    let (names, receiver) = (Mutex::new(BTreeSet::from(["n3.test".to_owned()])), Mutex::new(receiver));
-    options.environment.resolver = Arc::new(move |name| {
-        if !names.lock().unwrap().insert(name.to_owned()) {
-            receiver.lock().unwrap().recv().map_err(io::Error::other)?;
-        }
-        Ok(vec![Ipv4Addr::LOCALHOST.into()])
-    });
-    let _ = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
-    let report =
-        network.open_with_options(build_socket_options(&network, None).0).sync(TIMEOUT).await.unwrap();
-    assert_eq!(report.peers.len(), 3, "T60: the first sync stored no list");
 }
 
 #[cfg(target_os = "linux")]
@@ -505,4 +298,56 @@ async fn connect_to_a_peer_without_udp_has_the_priority_mark() {
         mss = read_mss() => assert_eq!(unmarked_mss - mss, 1220 - superblock_net::dial::PRIORITY_SEGMENT_BYTES),
         report = client.sync(TIMEOUT) => panic!("the sync made no connect: {report:?}"),
     }
+}
+
+/// Seven peers serve a lighter fork, and the proxy answers each CONNECT to the honest one at `host` with `reply_code`.
+async fn sync_behind_failing_proxy(host: &str, reply_code: u8, timeout: Duration) -> SyncReport {
+    let mut network = TestNetwork::new(8);
+    split_network(&network, 0..1, Duration::ZERO);
+    network.disable_relays();
+    network.network_file.peers[0].host = host.parse().unwrap();
+    let ports = Vec::from_iter(network.network_file.peers.iter().map(|peer| peer.port));
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut options = build_socket_options(&network, Some(proxy.local_addr().unwrap())).0;
+    // Behind a proxy, a window is five times as long.
+    options.sync.claim_timeout = Duration::from_millis(600);
+    let serve_proxy = async {
+        loop {
+            let mut stream = proxy.accept().await.unwrap().0;
+            let (ports, peers) = (ports.clone(), network.peers.clone());
+            tokio::spawn(async move {
+                let select_reply_code = |port| if port == ports[0] { reply_code } else { 0 };
+                let Ok((_, _, port)) = accept_socks5(&mut stream, false, select_reply_code).await else {
+                    return;
+                };
+                if let Some(index @ 1..) = ports.iter().position(|other| *other == port) {
+                    peers[index].clone().serve_stream(stream).await;
+                }
+            });
+        }
+    };
+    let client = network.open_with_options(options);
+    tokio::select! {
+        report = client.sync(timeout) => report.unwrap(),
+        never = serve_proxy => never,
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_the_proxy_has_not_contacted_does_not_time_out() {
+    let syncs = [1, 2, 3, 8].map(|reply_code| async move {
+        let report = sync_behind_failing_proxy("127.0.0.1", reply_code, Duration::from_secs(8)).await;
+        assert!(
+            report.result.is_err() && report.stalled_peers.is_empty(),
+            "reply_code {reply_code}: {report:?}"
+        );
+    });
+    futures_util::future::join_all(syncs).await;
+}
+
+#[tokio::test]
+async fn a_name_that_the_proxy_cannot_resolve_is_named_in_the_refusal() {
+    let report = sync_behind_failing_proxy("honest.test", 4, TIMEOUT).await;
+    assert!(report.describe_refusal().unwrap().contains("unresolved: honest.test:"), "{report:?}");
+    assert_eq!(report.result.unwrap_err().get_code(), "unresolved_name");
 }

@@ -1,16 +1,8 @@
 //! How wallets and nodes turn a peer's host into socket addresses, and those into a TCP stream.
 
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-mod dns_query;
 mod exhaustion;
-#[cfg(unix)]
-mod family_lookup;
 mod lookup;
-#[cfg(unix)]
-mod name_sources;
 mod nat64;
-#[cfg(unix)]
-mod search_list;
 
 use std::{
     collections::VecDeque,
@@ -21,10 +13,7 @@ use std::{
 
 pub use exhaustion::{get_error_kind, is_resource_exhaustion};
 use futures_util::{StreamExt, stream::FuturesUnordered};
-pub use lookup::{
-    MissingFamily, PartialLookup, Resolver, get_exhaustive_resolver, get_system_resolver, invalidate_lookups,
-    is_temporary_lookup_failure,
-};
+pub use lookup::{Resolver, get_absolute_resolver, get_system_resolver, invalidate_lookups};
 use superblock_wire::{Host, PeerAddress};
 use tokio::{
     net::{TcpSocket, TcpStream},
@@ -48,52 +37,41 @@ pub struct HostAddresses {
     pub addresses: Vec<SocketAddr>,
     /// The addresses that had no route. If all lacked one, `addresses` has them too, or their translations.
     pub unrouted_addresses: Vec<SocketAddr>,
-    /// Set if the IPv4 `addresses` have no route, with the error of the NAT64 discovery.
-    pub discovery_error: Option<io::Error>,
-    /// Set if the lookup of one address family has failed temporarily.
-    pub missing_family: Option<MissingFamily>,
 }
 
 /// Returns at least one address of `host`, in the order in which to try them.
 ///
 /// Addresses without a route are left out, unless none has one. In that case IPv4 addresses are
-/// translated with the network's NAT64 prefix, if it has one.
+/// translated with the network's NAT64 prefix, if it has one. Each failed lookup has the kind `NotFound`.
 pub async fn resolve_host(resolver: &Resolver, host: &Host, port: u16) -> io::Result<Vec<SocketAddr>> {
     Ok(resolve_routes(resolver, host, port, has_route).await?.addresses)
 }
 
-/// Like [`resolve_host`], with the parts of the result that a later change of the routes can outdate.
+/// Like [`resolve_host`], with the addresses that a later change of the routes can make usable.
 pub async fn resolve_routes(
     resolver: &Resolver,
     host: &Host,
     port: u16,
     has_route: impl Fn(IpAddr, u16) -> bool,
 ) -> io::Result<HostAddresses> {
-    let (addresses, missing_family) = match host {
-        Host::Ip(address) => (vec![*address], None),
-        Host::Name(name) => {
-            let (addresses, missing_family) = lookup::resolve_name(resolver, name).await?;
-            (order_addresses(addresses), missing_family)
-        }
+    let addresses = match host {
+        Host::Ip(address) => vec![*address],
+        Host::Name(name) => order_addresses(lookup::resolve_name(resolver, name).await?),
     };
     let (mut addresses, unrouted): (Vec<_>, Vec<_>) =
         addresses.into_iter().partition(|address| has_route(*address, port));
-    let mut discovery_error = None;
     if addresses.is_empty() {
         addresses.clone_from(&unrouted);
-        if addresses.iter().any(IpAddr::is_ipv4) {
-            match nat64::discover_prefix(resolver).await {
-                Ok(prefix) => {
-                    addresses.iter_mut().for_each(|address| *address = prefix.translate_address(*address))
-                }
-                Err(error) => discovery_error = Some(error),
-            }
+        if addresses.iter().any(IpAddr::is_ipv4)
+            && let Some(prefix) = nat64::discover_prefix(resolver).await
+        {
+            addresses.iter_mut().for_each(|address| *address = prefix.translate_address(*address));
         }
     }
     let [addresses, unrouted_addresses] = [addresses, unrouted].map(|addresses| {
         addresses.into_iter().take(MAXIMUM_ADDRESSES_PER_NAME).map(|address| (address, port).into()).collect()
     });
-    Ok(HostAddresses { addresses, unrouted_addresses, discovery_error, missing_family })
+    Ok(HostAddresses { addresses, unrouted_addresses })
 }
 
 /// Returns a UDP socket on a free port that can send to `target`'s address family.

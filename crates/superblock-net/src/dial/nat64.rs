@@ -1,14 +1,11 @@
 //! IPv4 addresses on an IPv6-only network: discovery as in RFC 7050, translation as in RFC 6052.
 
-use std::{
-    io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
-};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use super::lookup::{MissingFamily, Resolver, resolve_name};
+use super::lookup::{Resolver, resolve_name};
 
 /// This name has only IPv4 addresses, so a DNS64 resolver reveals its prefix in the answer.
-pub(super) const DISCOVERY_NAME: &str = "ipv4only.arpa";
+const DISCOVERY_NAME: &str = "ipv4only.arpa";
 const DISCOVERY_ADDRESSES: [Ipv4Addr; 2] = [Ipv4Addr::new(192, 0, 0, 170), Ipv4Addr::new(192, 0, 0, 171)];
 const PREFIX_BYTE_COUNTS: [usize; 6] = [12, 8, 7, 6, 5, 4];
 /// This byte is always zero, and the IPv4 address skips it.
@@ -32,19 +29,12 @@ impl Prefix {
     }
 }
 
-pub(super) async fn discover_prefix(resolver: &Resolver) -> io::Result<Prefix> {
-    let (answers, missing_family) = resolve_name(resolver, DISCOVERY_NAME).await?;
-    let prefix = answers.into_iter().find_map(|answer| {
+pub(super) async fn discover_prefix(resolver: &Resolver) -> Option<Prefix> {
+    resolve_name(resolver, DISCOVERY_NAME).await.ok()?.into_iter().find_map(|answer| {
         let IpAddr::V6(example) = answer else { return None };
         let mut prefixes = PREFIX_BYTE_COUNTS.into_iter().map(|byte_count| Prefix { example, byte_count });
         prefixes.find(|prefix| {
             DISCOVERY_ADDRESSES.iter().any(|known| prefix.translate_address((*known).into()) == answer)
         })
-    });
-    prefix.ok_or_else(|| match missing_family {
-        Some(MissingFamily::Failed | MissingFamily::Ambiguous) => {
-            io::Error::new(io::ErrorKind::TimedOut, "the NAT64 discovery failed temporarily")
-        }
-        _ => io::Error::new(io::ErrorKind::NotFound, "the network has no NAT64 prefix"),
     })
 }

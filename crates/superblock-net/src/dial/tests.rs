@@ -77,7 +77,7 @@ async fn nat64_prefix_of_every_length_is_discovered() {
         let prefix = nat64::discover_prefix(&create_resolver(&["192.0.0.170", answer])).await.unwrap();
         assert_eq!([prefix.translate_address([192, 0, 2, 33].into())], parse_addresses(&[expected])[..]);
     }
-    assert!(nat64::discover_prefix(&create_resolver(&["192.0.0.170", "2001:db8::1"])).await.is_err());
+    assert!(nat64::discover_prefix(&create_resolver(&["192.0.0.170", "2001:db8::1"])).await.is_none());
 }
 
 #[tokio::test]
@@ -133,4 +133,14 @@ fn a_connect_without_a_free_port_is_resource_exhaustion() {
     let error =
         classify_connect_error(io::ErrorKind::AddrNotAvailable.into(), (Ipv4Addr::LOCALHOST, 1).into());
     assert!(is_resource_exhaustion(&error), "{error:?}");
+}
+
+#[test]
+fn each_name_but_localhost_becomes_absolute() {
+    let names = ["node.example", "node.example.", "node1", "localhost"];
+    assert_eq!(
+        names.map(lookup::to_absolute_name),
+        ["node.example.", "node.example.", "node1.", "localhost"]
+    );
+    assert!(get_absolute_resolver()("localhost").unwrap().iter().all(IpAddr::is_loopback));
 }

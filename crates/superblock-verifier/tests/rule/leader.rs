@@ -82,6 +82,7 @@ fn only_the_reasons_about_the_clock_are_not_worth_a_retry() {
         (UndecidedReason::StaleChain { age_seconds: 1 }, "stale_chain", false),
         (UndecidedReason::FutureChain { lead_seconds: 1 }, "future_chain", false),
         (UndecidedReason::NoReadyPeer, "no_ready_peer", true),
+        (UndecidedReason::UnresolvedName { machines: Vec::new() }, "unresolved_name", true),
     ];
     for (reason, code, can_retry) in cases {
         assert_eq!((reason.get_code(), reason.can_retry()), (code, can_retry));

@@ -114,12 +114,3 @@ fn an_unsent_datagram_discards_the_time_that_has_counted_up_to_the_last_transmis
     timeouts.record_datagram(id);
     assert_eq!(timeouts.find_next_expiry(), Some(to_duration(6400)));
 }
-
-#[test]
-fn before_the_first_answer_a_lookup_delays_a_window_by_at_most_6_s() {
-    let (mut driver, [id, _]) = open_claim_requests(Policy::default());
-    driver.verifier.timeouts_mut().record_lookup(to_endpoint(0), true);
-    run_full_attempt(&mut driver, id, 7000);
-    driver.verifier.timeouts_mut().record_lookup(to_endpoint(0), false);
-    assert_eq!(driver.verifier.find_next_expiry(), Some(to_duration(10_000)));
-}

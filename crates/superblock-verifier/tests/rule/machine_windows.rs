@@ -44,19 +44,18 @@ fn the_first_answer_reopens_the_windows_that_closed_before_it() {
 }
 
 #[test]
-fn after_an_answer_a_window_starts_when_the_first_lookup_ends() {
+fn a_machine_without_an_address_keeps_its_window_open_and_lacks_it_after_that_time() {
     let (mut driver, _) = start_full_attempt();
-    for (delay, is_pending, expected_expiry) in [
-        (0, true, None),
-        (7000, true, None),
-        (1000, false, Some(12_000)),
-        (1000, true, Some(12_000)),
-        (1000, false, Some(12_000)),
-    ] {
+    for (delay, lacks_address) in [(0, false), (3999, false), (1, true), (56_000, true)] {
         driver.advance_time(delay);
-        driver.verifier.timeouts_mut().record_lookup(to_endpoint(1), is_pending);
-        assert_eq!(find_expiry(&driver), expected_expiry);
+        driver.verifier.record_failed_lookup(to_endpoint(1));
+        assert_eq!(driver.evidence().lacks_address(to_endpoint(1)), lacks_address, "delay {delay}");
+        assert_eq!(driver.evidence().peers()[1].windows, [Window::Open]);
+        assert!(!driver.evidence().lacks_address(to_endpoint(0)));
     }
+    driver.verifier.record_address(to_endpoint(1));
+    assert!(!driver.evidence().lacks_address(to_endpoint(1)));
+    assert_eq!(find_expiry(&driver), Some(64_000));
 }
 
 #[test]
@@ -108,24 +107,14 @@ fn the_timeout_of_a_first_request_without_its_datagrams_turns_udp_on_and_closes_
 }
 
 #[test]
-fn a_lookup_from_before_the_first_answer_does_not_start_a_window() {
-    for ends_before_answer in [true, false] {
-        let mut driver = Driver::new([(); 2].map(|()| Peer::without_claim(PeerState::Awaited)));
-        let id = driver.verifier.open_claim_request(to_endpoint(1), ClaimKind::First);
-        send_full_attempt(driver.verifier.timeouts_mut(), id);
-        let record_lookup = |driver: &mut Driver, is_pending| {
-            driver.verifier.timeouts_mut().record_lookup(to_endpoint(1), is_pending)
-        };
-        record_lookup(&mut driver, true);
-        record_lookup(&mut driver, !ends_before_answer);
-        driver.add_claim(0, &build_honest(TIP_HEIGHT));
-        if !ends_before_answer {
-            record_lookup(&mut driver, false);
-        }
-        record_lookup(&mut driver, true);
-        assert_eq!(find_expiry(&driver), None, "ends_before_answer {ends_before_answer}");
-        driver.advance_time(5000);
-        record_lookup(&mut driver, false);
-        assert_eq!(find_expiry(&driver), Some(9000));
-    }
+fn the_failed_lookups_before_the_first_answer_do_not_count_after_it() {
+    let mut driver = Driver::new([(); 2].map(|()| Peer::without_claim(PeerState::Awaited)));
+    let fail_lookup = |driver: &mut Driver, delay| {
+        driver.advance_time(delay);
+        driver.verifier.record_failed_lookup(to_endpoint(1));
+        driver.evidence().lacks_address(to_endpoint(1))
+    };
+    assert_eq!([0, 3999, 1].map(|delay| fail_lookup(&mut driver, delay)), [false, false, true]);
+    driver.add_claim(0, &build_honest(TIP_HEIGHT));
+    assert_eq!([0, 3999, 1].map(|delay| fail_lookup(&mut driver, delay)), [false, false, true]);
 }

@@ -300,14 +300,16 @@ fn a_late_retry_restarts_the_timer_although_the_link_was_busy() {
 }
 
 #[test]
-fn only_the_first_lookup_delays_a_window_and_by_at_most_6_s() {
+fn a_request_gets_its_whole_time_after_the_lookup_of_its_machine() {
     let mut timeouts = create_timeouts(&[10]);
     let id = timeouts.open_request(to_endpoint(0), CLAIM_LIMIT, false);
     timeouts.record_attempt(id);
-    for (is_pending, expected) in [(true, 10_000), (false, 5000), (true, 5000), (false, 5000)] {
+    for (is_pending, delay, expected) in
+        [(true, 0, None), (true, 60_000, None), (false, 0, Some(64_000)), (false, 1000, Some(64_000))]
+    {
+        advance_time(&mut timeouts, delay);
         timeouts.record_lookup(to_endpoint(0), is_pending);
-        assert_eq!(timeouts.find_next_expiry(), Some(to_duration(expected)));
-        advance_time(&mut timeouts, 1000);
+        assert_eq!(timeouts.find_next_expiry(), expected.map(to_duration));
     }
 }
 

@@ -166,10 +166,15 @@ impl<'a> Planner<'a> {
             (self.expected_winner, self.asks_skipped_peers) = (None, true);
         }
         self.list_awaited_machines();
-        let has_heard_all = self.plan.draw_count == 0 && self.plan.awaited_machines.is_empty();
+        let machines = &self.plan.awaited_machines;
+        let has_heard_all = self.plan.draw_count == 0
+            && machines.iter().all(|endpoint| self.evidence.lacks_address(*endpoint));
         self.plan.result = match (result, self.evidence.check_quorum()) {
             (Ok(chain), _) => Some(Ok(chain)),
             _ if self.evidence.is_over_budget() => Some(Err(UndecidedReason::HeaderBudget)),
+            _ if has_heard_all && !machines.is_empty() && self.state.verifier.has_answer() => {
+                Some(Err(UndecidedReason::UnresolvedName { machines: machines.clone() }))
+            }
             (Err(Halt::Refuse(reason)), _) | (_, Err(reason)) if has_heard_all => Some(Err(reason)),
             _ => None,
         };
