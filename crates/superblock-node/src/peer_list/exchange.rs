@@ -8,16 +8,18 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
 use superblock_chain::ChainView;
 use superblock_net::transport::{self, ByteCounter, Connection};
-use superblock_wire::{PeerAddress, Request, Response, decode, encode, message::MAXIMUM_MESSAGE_BYTES};
+use superblock_wire::{
+    PeerAddress, PeerListError, Request, Response, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
+};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 
-use crate::{NodeHandle, blocking::run_blocking, peer::link::connect_from};
+use crate::{AdoptListError, NodeHandle, blocking::run_blocking, peer::link::connect_from};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The nodes that are asked in the first round with a new version. Other rounds ask one.
 const NEW_VERSION_FANOUT: usize = 8;
-/// A version does not tell whether a list is named. Once in so many rounds, and in the first with a new
+/// A version does not tell whether a list is named, or has its roles. Once in so many rounds, and in the first with a new
 /// version, the named list is offered or requested whatever the versions are.
 const FULL_ROUND_PERIOD: u64 = 5;
 
@@ -75,9 +77,15 @@ async fn exchange_list(
     )
     .await?;
     let (store, mut peer_version) = (node.peer_list(), decode_list_version(&response)?);
-    let (version, named_bytes) = (store.get_version(), store.get_named_bytes());
-    let is_named = named_bytes.is_some();
-    if let Some(bytes) = named_bytes.filter(|_| peer_version < version || is_full_round) {
+    let (version, whole_bytes, named_bytes) =
+        (store.get_version(), store.get_whole_bytes(), store.get_named_bytes());
+    let (is_whole, is_named) = (whole_bytes.is_some(), named_bytes.is_some());
+    let named_bytes = named_bytes.filter(|bytes| Some(bytes) != whole_bytes.as_ref());
+    if let Some(bytes) = whole_bytes.filter(|_| peer_version < version || is_full_round) {
+        peer_version = offer_list(&mut connection, bytes).await?;
+    }
+    // A node of release 0.4.0 has refused the roles.
+    if let Some(bytes) = named_bytes.filter(|_| peer_version < version) {
         peer_version = offer_list(&mut connection, bytes).await?;
     }
     // A node of release 0.3.0 has refused the named list.
@@ -88,8 +96,11 @@ async fn exchange_list(
         fetch_list(node, &mut connection, Request::PeerList).await?;
     }
     // This comes last, because a node of release 0.3.0 closes the connection.
-    if peer_version > version || (is_full_round && !is_named && peer_version > 0) {
-        fetch_list(node, &mut connection, Request::NamedPeerList).await?;
+    if (peer_version > version || (is_full_round && !is_whole && peer_version > 0))
+        && fetch_list(node, &mut connection, Request::NamedPeerList).await?
+    {
+        // A node of release 0.4.0 closes the connection.
+        fetch_list(node, &mut connection, Request::PeerListWithRoles).await?;
     }
     Ok(())
 }
@@ -105,7 +116,12 @@ async fn offer_list(connection: &mut Connection, bytes: Vec<u8>) -> ExchangeResu
     decode_list_version(&connection.reader.read_message(MAXIMUM_MESSAGE_BYTES).await?)
 }
 
-async fn fetch_list(node: &NodeHandle, connection: &mut Connection, request: Request) -> ExchangeResult<()> {
+/// Returns whether the received list lacks its roles.
+async fn fetch_list(
+    node: &NodeHandle,
+    connection: &mut Connection,
+    request: Request,
+) -> ExchangeResult<bool> {
     connection.writer.write_messages(&[encode(&request)]).await?;
     if let Response::PeerList(Some(bytes)) =
         decode(&connection.reader.read_message(MAXIMUM_MESSAGE_BYTES).await?)?
@@ -114,7 +130,8 @@ async fn fetch_list(node: &NodeHandle, connection: &mut Connection, request: Req
         // The exchange continues: after a rotation, only the named form may be valid for this node.
         if let Err(error) = run_blocking(move || node.peer_list().adopt_list(bytes)).await {
             tracing::debug!(%error, "refused a peer list");
+            return Ok(matches!(error, AdoptListError::Invalid(PeerListError::WrongRoles)));
         }
     }
-    Ok(())
+    Ok(false)
 }

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use superblock_chain::Hash;
 use superblock_net::{FileAccess, read_bounded_file, write_atomically};
 use superblock_wire::{
-    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, SignedPeerList, SigningKey,
-    count_peers,
+    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, Roles, SignedPeerList,
+    SigningKey, count_peers,
 };
 
 /// The copies of the saved list in a data directory. A backup of `node.*` has the second, so that a restored
@@ -54,33 +54,52 @@ struct StoreConfig {
 /// A verified list with its responses.
 struct ServedList {
     list: SignedPeerList,
-    peers: Arc<Vec<PeerAddress>>,
+    verified: PeerList,
+    /// `None` if the list [lacks its roles](SignedPeerList::lacks_roles) or is unnamed.
+    whole_bytes: Option<Vec<u8>>,
     named_bytes: Option<Vec<u8>>,
     unnamed_bytes: Vec<u8>,
 }
 
 impl ServedList {
-    fn new(list: SignedPeerList, peers: Vec<PeerAddress>) -> Arc<Self> {
-        let named_bytes = list.publisher().map(|_| list.to_toml());
+    fn new(list: SignedPeerList, verified: PeerList) -> Arc<Self> {
         Arc::new(Self {
-            named_bytes,
-            unnamed_bytes: list.to_unnamed().to_toml(),
+            whole_bytes: list.publisher().filter(|_| !list.lacks_roles()).map(|_| list.to_toml()),
+            named_bytes: list.publisher().map(|_| list.remove_roles().to_toml()),
+            unnamed_bytes: list.remove_roles().to_unnamed().to_toml(),
             list,
-            peers: Arc::new(peers),
+            verified,
         })
+    }
+}
+
+/// The machines that an up-to-date wallet uses.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct ActiveList {
+    pub peers: Arc<Vec<PeerAddress>>,
+    pub roles: Roles,
+}
+
+impl ActiveList {
+    /// Returns the peers, the monitors and the entries.
+    pub(crate) fn list_addresses(&self) -> impl Iterator<Item = &PeerAddress> {
+        self.peers.iter().chain(&self.roles.monitors).chain(&self.roles.entries)
     }
 }
 
 /// The list that a node serves. It holds only what the publisher signed.
 ///
 /// A list replaces one with a lower version. A named list also replaces every unnamed one, which may be of
-/// another network, and no unnamed one replaces it.
+/// another network, and no unnamed one replaces it. Release 0.4.0 stores a list without its roles, and the whole
+/// list of the same version replaces that.
 #[derive(Default)]
 pub struct PeerListStore {
     config: ArcSwapOption<StoreConfig>,
     current: ArcSwapOption<ServedList>,
-    /// The peers of the configuration, and the least version of a list that replaces them.
-    configured_peers: ArcSwap<(Arc<Vec<PeerAddress>>, u64)>,
+    /// The machines of the configuration, and the least version of a list that replaces them.
+    configured: ArcSwap<(ActiveList, u64)>,
+    /// The result of `configured` and `current`.
+    active: ArcSwap<ActiveList>,
     /// Makes the verification, the write and the publication one step.
     write_lock: Mutex<()>,
 }
@@ -98,27 +117,51 @@ impl PeerListStore {
         let config = network.publisher.map(|publisher| StoreConfig { genesis_hash, publisher, paths });
         self.current.store(config.as_ref().and_then(load_list));
         self.config.store(config.map(Arc::new));
+        self.update_active_list();
     }
 
     /// Until the node has a signed list, it relays the claims of the peers of `network` and of `other_peers`.
     pub fn set_configured_peers(&self, network: &NetworkFile, other_peers: &[PeerAddress]) {
         let peers = BTreeSet::from_iter(network.peers.iter().chain(other_peers).cloned());
-        self.configured_peers
-            .store(Arc::new((Arc::new(Vec::from_iter(peers)), network.minimum_list_version)));
+        let mut list = ActiveList { peers: Arc::default(), roles: network.roles.clone() };
+        // A seed that is a monitor or an entry is no peer.
+        let is_peer = |peer: &PeerAddress| list.list_addresses().all(|other| other.key != peer.key);
+        list.peers = Arc::new(peers.into_iter().filter(is_peer).collect());
+        let _guard = self.write_lock.lock();
+        self.configured.store(Arc::new((list, network.minimum_list_version)));
+        self.update_active_list();
     }
 
-    /// Returns the peers that an up-to-date wallet draws from. The pointer changes only with the list.
-    pub(crate) fn get_peers(&self) -> Arc<Vec<PeerAddress>> {
-        let (configured_peers, minimum_version) = &**self.configured_peers.load();
-        match &*self.current.load() {
-            Some(served) if served.list.version() >= *minimum_version => served.peers.clone(),
-            _ => configured_peers.clone(),
+    /// The caller holds `write_lock`.
+    fn update_active_list(&self) {
+        let ((configured, minimum_version), current) = (&**self.configured.load(), self.current.load());
+        let (mut peers, mut roles) = (configured.peers.clone(), configured.roles.clone());
+        if let Some(served) = current.as_ref().filter(|served| served.list.version() >= *minimum_version) {
+            peers = Arc::new(served.verified.peers.clone());
+            if served.list.has_role_commitment() && !served.list.lacks_roles() {
+                roles = served.verified.roles.clone();
+            }
         }
+        for addresses in [&mut roles.monitors, &mut roles.entries] {
+            addresses.retain(|address| peers.iter().all(|peer| peer.key != address.key));
+        }
+        self.active.store(Arc::new(ActiveList { peers, roles }));
+    }
+
+    /// Returns the peers and the roles. The network file's roles apply until a list states others. The pointer changes
+    /// with each list and each configuration.
+    pub(crate) fn get_active_list(&self) -> Arc<ActiveList> {
+        self.active.load_full()
+    }
+
+    /// Returns the peers that an up-to-date wallet draws from.
+    pub(crate) fn get_peers(&self) -> Arc<Vec<PeerAddress>> {
+        self.active.load().peers.clone()
     }
 
     /// Returns the peers of the signed list, or none without one.
-    pub(crate) fn get_signed_peers(&self) -> Arc<Vec<PeerAddress>> {
-        self.current.load().as_ref().map(|served| served.peers.clone()).unwrap_or_default()
+    pub(crate) fn get_signed_peers(&self) -> Vec<PeerAddress> {
+        self.current.load().as_ref().map(|served| served.verified.peers.clone()).unwrap_or_default()
     }
 
     fn get_configured_publisher(&self) -> Option<SigningKey> {
@@ -135,7 +178,12 @@ impl PeerListStore {
         self.current.load().as_ref().map(|served| served.unnamed_bytes.clone())
     }
 
-    /// Returns the list if it names its network.
+    /// Returns the list with its roles, unless the node has only an earlier release's form of it.
+    pub fn get_whole_bytes(&self) -> Option<Vec<u8>> {
+        self.current.load().as_ref()?.whole_bytes.clone()
+    }
+
+    /// Returns the list without its roles, which release 0.4.0 reads, if it names its network.
     pub fn get_named_bytes(&self) -> Option<Vec<u8>> {
         self.current.load().as_ref()?.named_bytes.clone()
     }
@@ -153,7 +201,11 @@ impl PeerListStore {
             self.current.load().as_ref().map_or_else(Vec::new, |served| served.list.list_publishers());
         let is_first_named = current_keys.is_empty() && list.publisher().is_some();
         let (version, current_version) = (list.version(), self.get_version());
-        if version <= current_version && !is_first_named {
+        let lacks_roles = self.current.load().as_ref().is_some_and(|served| served.list.lacks_roles());
+        let adds_roles = version == current_version && lacks_roles && list.has_role_commitment();
+        if list.lacks_roles() {
+            return Err(PeerListError::WrongRoles.into());
+        } else if version <= current_version && !is_first_named && !adds_roles {
             return Err(AdoptListError::Stale { version, current_version });
         }
         let verified = match current_keys.last() {
@@ -171,10 +223,12 @@ impl PeerListStore {
     pub fn adopt_list(&self, bytes: Vec<u8>) -> Result<(), AdoptListError> {
         let list = SignedPeerList::parse(&bytes)?;
         let _guard = self.write_lock.lock();
-        let (PeerList { version, peers, .. }, paths) = self.verify_successor(&list)?;
+        let (verified, paths) = self.verify_successor(&list)?;
         save_list(&list, &paths)?;
-        tracing::info!(version, peer_count = count_peers(&peers), "adopted a peer list");
-        self.current.store(Some(ServedList::new(list, peers)));
+        let (version, peer_count) = (verified.version, count_peers(&verified.peers));
+        tracing::info!(version, peer_count, "adopted a peer list");
+        self.current.store(Some(ServedList::new(list, verified)));
+        self.update_active_list();
         Ok(())
     }
 }
@@ -199,7 +253,7 @@ fn load_list(config: &StoreConfig) -> Option<Arc<ServedList>> {
         SignedPeerList::parse(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES).ok()?)
             .and_then(|list| {
                 list.verify_any_format(genesis_hash, publisher)
-                    .map(|verified| ServedList::new(list, verified.peers))
+                    .map(|verified| ServedList::new(list, verified))
             })
             .inspect_err(
                 |error| tracing::warn!(path = %path.display(), %error, "ignored the saved peer list"),
@@ -207,7 +261,9 @@ fn load_list(config: &StoreConfig) -> Option<Arc<ServedList>> {
             .ok()
     };
     let copies = paths.iter().filter_map(load_copy);
-    let served = copies.max_by_key(|served| (served.list.list_publishers().len(), served.list.version()))?;
+    let served = copies.max_by_key(|served| {
+        (served.list.list_publishers().len(), served.list.version(), !served.list.lacks_roles())
+    })?;
     if let Err(error) = save_list(&served.list, paths) {
         tracing::warn!(%error, "a copy of the peer list is outdated");
     }

@@ -10,7 +10,7 @@ use superblock_net::{
 use superblock_node::{AdoptListError, Node, NodeConfig, PeerConfig};
 use superblock_wire::{
     KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError,
-    Request, Response, SignedPeerList, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
+    Request, Response, Roles, SignedPeerList, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
 };
 
 use crate::fixture::*;
@@ -156,6 +156,33 @@ async fn a_list_of_release_0_3_0_is_served_until_a_named_one_arrives_in_either_d
             send_list_request(&node, Request::PeerList).await.1,
             Some(remove_network(&sign_list(version, 1)))
         );
+    }
+}
+
+#[tokio::test]
+async fn roles_spread_in_either_direction_and_complete_a_list_that_release_0_4_0_has_stored() {
+    let monitors = vec![PeerAddress::from_key_pair(&create_key_pair(8), ([127, 0, 0, 1], 8).into())];
+    let list = PeerList { roles: Roles { monitors, entries: Vec::new() }, ..create_list(5) };
+    let list = list.sign(create_network().genesis_hash(), &create_key_pair(1)).unwrap();
+    let (whole_bytes, partial_bytes) = (list.to_toml(), list.remove_roles().to_toml());
+    for (is_stored, is_pushed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        fs::write(directories[0].path().join("peer-list.toml"), &whole_bytes).unwrap();
+        if is_stored {
+            fs::write(directories[1].path().join("peer-list.toml"), &partial_bytes).unwrap();
+        }
+        let node = start_node(directories[1].path(), None).await;
+        assert_refusal(&node, partial_bytes.clone(), PeerListError::WrongRoles);
+        assert_eq!(request_list(&node).await.1, is_stored.then(|| partial_bytes.clone()));
+        let origin = start_node(directories[0].path(), is_pushed.then_some(&node)).await;
+        if !is_pushed {
+            node.handle().replace_seeds(vec![origin.address().clone()]);
+        }
+        let fetch_whole_list = async || send_list_request(&node, Request::PeerListWithRoles).await.1;
+        wait_until(async || fetch_whole_list().await.as_ref() == Some(&whole_bytes)).await;
+        assert_eq!(request_list(&node).await.1.as_ref(), Some(&partial_bytes));
+        assert_eq!(fs::read(directories[1].path().join("node.peer-list")).unwrap(), whole_bytes);
+        assert_refusal(&node, whole_bytes.clone(), AdoptListError::Stale { version: 5, current_version: 5 });
     }
 }
 

@@ -64,7 +64,8 @@ impl Relay {
 
 /// Adopts a changed list. A peer with unchanged addresses keeps its sockets and its state.
 fn update_directory(server: &Server) {
-    let (previous, addresses) = (server.relay.directory.load(), server.node.peer_list().get_peers());
+    let (previous, addresses) =
+        (server.relay.directory.load(), server.node.peer_list().get_active_list().peers.clone());
     if Arc::ptr_eq(&previous.addresses, &addresses) {
         return;
     }
