@@ -304,8 +304,17 @@ impl DatagramSocket {
             |replies: &[(Vec<u8>, _)]| replies.iter().map(|reply| compute_weight(&reply.0)).sum::<u32>();
         let (weight, start_time) = (sum_weights(&replies), ThreadTime::now());
         #[cfg(target_os = "linux")]
-        if self.segment_limit > 1 {
-            super::send_ring::send_replies(std::os::fd::AsFd::as_fd(&self.socket), &mut replies);
+        if self.segment_limit > 1
+            && let Err(error) = super::send_ring::send_replies(
+                std::os::fd::AsFd::as_fd(&self.socket),
+                &mut replies,
+                Instant::now(),
+            )
+        {
+            static WARNING: Once = Once::new();
+            WARNING
+                .call_once(|| tracing::warn!(%error, "while io_uring fails, the node serves fewer wallets"));
+            self.metrics.record_events(Event::RingFailure, 1);
         }
         let sent_replies =
             replies.iter().take_while(|(contents, path)| self.send_segments(contents, *path).is_ready());

@@ -59,6 +59,7 @@ pub(super) enum Event {
     AncestorProofBuild,
     UnknownTip,
     UnsegmentedReply,
+    RingFailure,
     DiskWait,
     DroppedDatagram,
     DroppedSyn,
@@ -66,7 +67,7 @@ pub(super) enum Event {
 }
 
 /// The name and help of each counter, in the order of the variants of [`Event`].
-const EVENT_DESCRIPTIONS: [(&str, &str); 12] = [
+const EVENT_DESCRIPTIONS: [(&str, &str); 13] = [
     ("datagram_reply_bytes", "Bytes of sent datagrams"),
     ("claim_signatures", "Signed batches of claims"),
     ("missing_stripes", "Claims that were sent without the requested stripe"),
@@ -75,6 +76,7 @@ const EVENT_DESCRIPTIONS: [(&str, &str); 12] = [
     ("ancestor_proof_builds", "Proofs that were built for a recent block below the tip"),
     ("unknown_tips", "Batches for a tip that the node does not serve"),
     ("unsegmented_replies", "Replies that the kernel accepted only without segmentation offload"),
+    ("io_uring_failures", "Failures of io_uring, after each of which a thread sends without it for 1 s"),
     ("disk_waits", "Long turns of the scheduler with a major page fault"),
     ("kernel_dropped_datagrams", "Datagrams that the full receive buffer or the flood filter dropped"),
     ("kernel_dropped_connections", "Connection attempts that the full backlog or the flood filter dropped"),

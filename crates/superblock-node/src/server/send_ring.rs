@@ -5,9 +5,10 @@
 
 use std::{
     cell::RefCell,
-    io::IoSlice,
+    io::{self, IoSlice},
     net::IpAddr,
     os::fd::{AsRawFd, BorrowedFd},
+    time::{Duration, Instant},
 };
 
 use io_uring::{IoUring, opcode::SendMsg, types::Fd};
@@ -18,14 +19,17 @@ use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 use super::datagram_socket::ReplyPath;
 
 const RING_LENGTH: usize = 256;
+/// The time for which a thread sends each reply with a system call of its own after its ring has failed.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct SendRing {
+    ring: Option<IoUring>,
+    retry_time: Option<Instant>,
+}
 
 thread_local! {
-    /// `None` if the kernel lacks or forbids `io_uring`, as the default profile of most containers does.
-    static RING: RefCell<Option<IoUring>> = RefCell::new(
-        IoUring::new(RING_LENGTH as u32)
-            .inspect_err(|error| tracing::debug!(%error, "without io_uring, each reply is a system call"))
-            .ok(),
-    );
+    static RING: RefCell<SendRing> = RefCell::default();
 }
 
 /// Makes each system call that [`send_replies`] needs. A seccomp filter that kills on one of them then ends a node at
@@ -68,16 +72,29 @@ fn build_control_messages(local_ip: Option<IpAddr>) -> ControlMessages {
     ControlMessages(ControlMessage::new(libc::SOL_UDP, libc::UDP_SEGMENT, &segment_size), source)
 }
 
-/// Sends each of `replies` as one segmented write, and removes those that the kernel has accepted.
-pub(super) fn send_replies(socket: BorrowedFd, replies: &mut Vec<(Vec<u8>, ReplyPath)>) {
+/// Sends each of `replies` as one segmented write, and removes those that the kernel has accepted. After an error, the
+/// thread's calls send nothing for [`RETRY_INTERVAL`]. The default profile of most containers forbids `io_uring`.
+pub(super) fn send_replies(
+    socket: BorrowedFd,
+    replies: &mut Vec<(Vec<u8>, ReplyPath)>,
+    now: Instant,
+) -> io::Result<()> {
     let mut results = vec![false; replies.len()];
-    RING.with_borrow_mut(|ring| {
-        for (replies, results) in replies.chunks(RING_LENGTH).zip(results.chunks_mut(RING_LENGTH)) {
-            *ring = ring.take().and_then(|ring| submit_replies(ring, socket, replies, results));
+    let result = RING.with_borrow_mut(|state| {
+        if state.retry_time.is_some_and(|time| now < time) {
+            return Ok(());
         }
+        let ring = state.ring.take().map_or_else(|| IoUring::new(RING_LENGTH as u32), Ok);
+        let mut batches = replies.chunks(RING_LENGTH).zip(results.chunks_mut(RING_LENGTH));
+        let result = ring.and_then(|ring| {
+            batches.try_fold(ring, |ring, (replies, results)| submit_replies(ring, socket, replies, results))
+        });
+        state.retry_time = result.is_err().then(|| now + RETRY_INTERVAL);
+        result.map(|ring| state.ring = Some(ring))
     });
     let mut results = results.into_iter();
     replies.retain(|_| results.next() == Some(false));
+    result
 }
 
 /// Returns `ring` unless a submission has failed.
@@ -87,7 +104,7 @@ fn submit_replies(
     socket: BorrowedFd,
     replies: &[(Vec<u8>, ReplyPath)],
     results: &mut [bool],
-) -> Option<IoUring> {
+) -> io::Result<IoUring> {
     let parts = Vec::from_iter(replies.iter().map(|(contents, path)| {
         (IoSlice::new(contents), SockAddr::from(path.client), build_control_messages(path.local_ip))
     }));
@@ -103,10 +120,42 @@ fn submit_replies(
         let entry = SendMsg::new(Fd(socket.as_raw_fd()), header).flags(libc::MSG_DONTWAIT as u32).build();
         // SAFETY: with `MSG_DONTWAIT`, the kernel reads `header` and its buffers only during `submit`. A ring with an
         // entry that is not complete after that is dropped.
-        unsafe { ring.submission().push(&entry.user_data(index as u64)) }.ok()?;
+        unsafe { ring.submission().push(&entry.user_data(index as u64)) }.map_err(io::Error::other)?;
     }
-    ring.submit().ok()?;
+    ring.submit()?;
     let completions =
         ring.completion().inspect(|entry| results[entry.user_data() as usize] = entry.result() >= 0);
-    (completions.count() == replies.len()).then_some(ring)
+    match completions.count() {
+        count if count == replies.len() => Ok(ring),
+        count => Err(io::Error::other(format!("{count} of {} writes were complete", replies.len()))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::UdpSocket, os::fd::AsFd};
+
+    use super::*;
+
+    #[test]
+    #[expect(unsafe_code, reason = "io_uring has no safe interface")]
+    fn a_failed_ring_is_reported_and_replaced() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (path, start_time) = (ReplyPath::new(socket.local_addr().unwrap(), None), Instant::now());
+        let send_reply = |delay| {
+            let mut replies = vec![(vec![1], path)];
+            send_replies(socket.as_fd(), &mut replies, start_time + delay).ok().map(|()| replies.is_empty())
+        };
+        if IoUring::new(1).and_then(|ring| ring.submit()).is_err() {
+            return assert_eq!(send_reply(Duration::ZERO), None, "the system forbids io_uring");
+        }
+        assert_eq!(send_reply(Duration::ZERO), Some(true));
+        RING.with_borrow_mut(|state| {
+            let mut queue = state.ring.as_mut().unwrap().submission();
+            // SAFETY: the operation has no buffer.
+            while unsafe { queue.push(&io_uring::opcode::Nop::new().build()) }.is_ok() {}
+        });
+        let delays = [Duration::ZERO, RETRY_INTERVAL / 2, RETRY_INTERVAL];
+        assert_eq!(delays.map(send_reply), [None, Some(false), Some(true)]);
+    }
 }
