@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use superblock_chain::{BlockRecord, BlockReference, ChainState, ChainView, Hash, ReadError, Work};
-use superblock_store::{Block, Branch, Defect, Store, StoreError, StoreView};
+use superblock_store::{Block, Branch, DataDirectory, Defect, Store, StoreError, StoreView};
 use tokio::{sync::mpsc, time::Instant};
 
 use crate::{NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, TipState, proof_cache::ProofCache};
@@ -22,6 +22,7 @@ pub(crate) fn contains_block(view: &StoreView, height: u64, hash: Hash) -> bool 
 /// The store with its published snapshot. Methods that write block the calling thread.
 pub(crate) struct ChainService {
     pub store: Store,
+    pub directory: DataDirectory,
     pub handle: NodeHandle,
     /// The tip on which the node may mine although it is not ready.
     pub unready_mining_tip: Mutex<Option<BlockReference>>,
@@ -135,10 +136,10 @@ impl ChainService {
     /// possible. `failures` receives the error that must stop the node.
     pub fn start(
         store: Store,
-        proof_cache: ProofCache,
+        directory: DataDirectory,
         failures: mpsc::Sender<String>,
     ) -> (Arc<Self>, NodeInbox) {
-        let view = store.view();
+        let (view, proof_cache) = (store.view(), ProofCache::new(directory.clone()));
         let cached_proof = proof_cache.load_proof(view.consensus());
         let result = match &cached_proof {
             Some(proof) => Snapshot::with_known_proof(view.clone(), proof),
@@ -154,6 +155,7 @@ impl ChainService {
         handle.lock_known_tips().record_stored_chain(&view);
         let service = Self {
             store,
+            directory,
             handle,
             unready_mining_tip: Mutex::default(),
             proof_cache,

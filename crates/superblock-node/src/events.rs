@@ -25,6 +25,8 @@ pub enum NodeEvent {
     Started {
         /// The node's key.
         key: PublicKey,
+        /// The node's network. Releases before 0.5 omit it.
+        genesis_hash: Option<Hash>,
         /// The tip that was recovered from the disk, or genesis if that block is corrupt.
         #[serde(flatten)]
         state: TipState,
@@ -97,7 +99,10 @@ impl NodeEvent {
 
     pub(crate) fn log(self) {
         match self {
-            Self::Started { key, state } => log_event!("started", state.tip, %key, is_ready = state.is_ready),
+            Self::Started { key, genesis_hash, state } => {
+                let genesis_hash = genesis_hash.map(tracing::field::display);
+                log_event!("started", state.tip, %key, genesis_hash, is_ready = state.is_ready);
+            }
             Self::TipChanged { state, fork_height } => {
                 log_event!("tip_changed", state.tip, fork_height, is_ready = state.is_ready);
             }

@@ -8,6 +8,7 @@ mod chain_service;
 pub mod claim_audit;
 mod clock;
 mod config;
+mod data_files;
 mod descriptors;
 pub mod drawing;
 pub mod duration;
@@ -30,8 +31,10 @@ mod snapshot;
 mod store_publisher;
 mod sync;
 
+pub use blocking::build_runtime;
 pub use clock::Clock;
 pub use config::{MinerConfig, NodeConfig, PeerConfig};
+pub use data_files::replace_data_file;
 pub use events::{NodeEvent, TipState};
 pub use handle::{NodeHandle, NodeInbox, PeerInfo, Reorg};
 pub use metrics::NodeMetrics;

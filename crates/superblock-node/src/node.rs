@@ -3,7 +3,7 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use superblock_chain::ChainView;
-use superblock_store::{Store, StoreError};
+use superblock_store::{DataDirectory, DirectoryLock, Store, StoreError};
 use superblock_wire::{FileError, PeerAddress};
 use tokio::{net::TcpListener, sync::mpsc, task::JoinSet};
 
@@ -17,7 +17,6 @@ use crate::{
     peer::{PeerNetwork, announce_transactions, run_surveys},
     peer_list::exchange_lists,
     pool::PoolFile,
-    proof_cache::ProofCache,
     readiness::run_watchdog,
     server,
     server::{ServerMetrics, ServerSockets},
@@ -31,6 +30,8 @@ use crate::{
 pub enum NodeError {
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
+    #[error("cannot start the threads and sockets of the proof server: {0}")]
+    Server(io::Error),
     #[error(transparent)]
     Open(StoreError),
     #[error("the node stopped, because it can no longer save blocks: {0}")]
@@ -48,8 +49,9 @@ pub struct Node {
     http_address: Option<SocketAddr>,
     tasks: JoinSet<()>,
     pool_file: PoolFile,
+    data_directory: DataDirectory,
     /// Keeps the next process from starting before the pool is saved.
-    directory_lock: Arc<dyn Send + Sync>,
+    directory_lock: DirectoryLock,
     /// Closes when the last user of the store has ended.
     failures: mpsc::Receiver<String>,
 }
@@ -62,33 +64,43 @@ fn bind_socket(address: SocketAddr) -> Result<(TcpListener, SocketAddr), NodeErr
 
 impl Node {
     /// Opens the data directory, binds the sockets and spawns the services on the current runtime.
-    /// The stored chain's proof is served when this returns.
+    /// The stored chain's proof is served when this returns. A runtime from [`crate::build_runtime`] lets the node
+    /// continue while the system refuses threads.
     pub async fn start(config: NodeConfig) -> Result<Self, NodeError> {
-        Self::start_with_setup(config, |_| Ok(())).await
+        let path = config.data_directory.clone();
+        let directory_lock =
+            run_blocking(move || DirectoryLock::acquire(&path)).await.map_err(NodeError::Open)?;
+        Self::start_with_setup(config, directory_lock, |_| Ok(())).await
     }
 
-    /// Like [`Self::start`], but calls `set_up_node` once the data directory is locked, before any network traffic.
+    /// Like [`Self::start`], but uses the directory of `directory_lock`, and calls `set_up_node` before any network traffic.
     pub async fn start_with_setup<E: From<NodeError>>(
         mut config: NodeConfig,
+        directory_lock: DirectoryLock,
         set_up_node: impl FnOnce(&NodeHandle) -> Result<(), E>,
     ) -> Result<Self, E> {
         config.peers.inbound_limit = fit_reserved_count(config.peers.inbound_limit);
-        let (directory, consensus) = (config.data_directory.clone(), config.network.consensus.clone());
+        let (lock, consensus) = (directory_lock.clone(), config.network.consensus.clone());
         let store =
-            run_blocking(move || Store::open(directory, &consensus)).await.map_err(NodeError::Open)?;
-        let (key, directory_lock) = (config.key_pair.public_key(), store.retain_lock());
+            run_blocking(move || Store::open_with_lock(lock, &consensus)).await.map_err(NodeError::Open)?;
+        let (key, genesis_hash) = (config.key_pair.public_key(), config.network.genesis_hash());
         let tip = store.view().read_tip().unwrap_or(*config.network.consensus.genesis()).to_reference();
-        NodeEvent::Started { key, state: TipState { tip, is_ready: false } }.log();
+        NodeEvent::Started {
+            key,
+            genesis_hash: Some(genesis_hash),
+            state: TipState { tip, is_ready: false },
+        }
+        .log();
 
         let (failure_sender, failures) = mpsc::channel(1);
-        let (chain, inbox) =
-            ChainService::start(store, ProofCache::new(&config.data_directory), failure_sender);
+        let data_directory = directory_lock.to_directory();
+        let (chain, inbox) = ChainService::start(store, data_directory.clone(), failure_sender);
         chain.handle.clock().set_offset(config.clock_offset_seconds);
         chain.handle.set_draining(config.is_draining);
-        let pool_file = PoolFile::new(&config.data_directory);
+        let pool_file = PoolFile::new(data_directory.clone(), genesis_hash);
         pool_file.restore_pool(chain.handle.pool()).map_err(NodeError::RestorePool)?;
         chain.remove_confirmed_transactions();
-        chain.handle.peer_list().set_publisher(&config.network, &config.data_directory);
+        chain.handle.peer_list().set_publisher(&config.network, &data_directory);
         chain.handle.peer_list().set_configured_peers(&config.network, &config.relayed_peers);
         set_up_node(&chain.handle)?;
 
@@ -101,6 +113,15 @@ impl Node {
         let context = Arc::new(SyncContext::new(chain.clone(), &config));
         record_kept_work(&context);
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
+        // Nothing may fail after this, because the server accepts transactions.
+        let server = server::start(
+            sockets,
+            config.key_pair.clone(),
+            handle.clone(),
+            metrics.clone(),
+            config.server_limits,
+        );
+        tasks.spawn(server.map_err(NodeError::Server)?);
         tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
         tasks.spawn(announce_transactions(handle.clone()));
         tasks.spawn(run_surveys(handle.clone(), config.peers.source_ip));
@@ -111,16 +132,20 @@ impl Node {
         }
         tasks.spawn(exchange_lists(handle.clone(), config.peers.source_ip));
         if let Some(listener) = http_listener {
-            tasks.spawn(http::run(listener, handle.clone(), metrics.clone()));
+            tasks.spawn(http::run(listener, handle.clone(), metrics));
         }
         let address = PeerAddress::from_key_pair(&config.key_pair, listen_address);
-        tasks.spawn(server::run(sockets, config.key_pair, handle.clone(), metrics, config.server_limits));
-        Ok(Self { handle, address, http_address, tasks, pool_file, directory_lock, failures })
+        Ok(Self { handle, address, http_address, tasks, pool_file, data_directory, directory_lock, failures })
     }
 
     /// Returns the interface to the running node.
     pub fn handle(&self) -> &NodeHandle {
         &self.handle
+    }
+
+    /// Returns the data directory, which can be changed until the node stops.
+    pub fn data_directory(&self) -> &DataDirectory {
+        &self.data_directory
     }
 
     /// Returns the node's key and its bound socket.
@@ -134,23 +159,29 @@ impl Node {
     }
 
     /// Runs until `shutdown_signal` completes or a write to the disk fails, then stops the node.
-    /// A panic in any service resumes here, so that no node runs with a part missing.
+    /// A panic in any service resumes here once the pool is saved, so that no node runs with a part missing.
     pub async fn run_until(mut self, shutdown_signal: impl Future<Output = ()>) -> Result<(), NodeError> {
+        let mut panic = None;
         let failure = tokio::select! {
             biased;
             failure = self.failures.recv() => failure,
-            Some(Err(error)) = self.tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
+            Some(Err(error)) = self.tasks.join_next() => {
+                panic = Some(error.into_panic());
+                None
+            }
             () = shutdown_signal => None,
         };
         self.tasks.shutdown().await;
         let late_failure = self.failures.recv().await;
         while self.failures.recv().await.is_some() {}
-        let (pool_file, handle, directory_lock) = (self.pool_file, self.handle, self.directory_lock);
-        let save_pool = move || {
-            let _directory_lock = directory_lock;
-            pool_file.save_pool(handle.pool()).map_err(NodeError::SavePool)
-        };
-        match (failure.or(late_failure), run_blocking(save_pool).await) {
+        // A queued blocking job could wait for a thread.
+        let pool_result = self.pool_file.save_pool(self.handle.pool()).map_err(NodeError::SavePool);
+        drop(self.directory_lock);
+        if let Some(panic) = panic {
+            pool_result.inspect_err(|error| tracing::error!("{error}")).ok();
+            std::panic::resume_unwind(panic);
+        }
+        match (failure.or(late_failure), pool_result) {
             (None, pool_result) => pool_result,
             (Some(error), Ok(())) => Err(NodeError::Save(error)),
             (Some(error), Err(pool_error)) => Err(NodeError::Save(format!("{error}; {pool_error}"))),
@@ -161,5 +192,25 @@ impl Node {
     /// the data directory.
     pub async fn shut_down(self) -> Result<(), NodeError> {
         self.run_until(async {}).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_chain::{Consensus, Parameters, Transaction};
+    use superblock_wire::NetworkFile;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn pool_is_saved_before_the_panic_of_a_service_resumes() {
+        let directory = tempfile::tempdir().unwrap();
+        let network = NetworkFile::new(Consensus::new(Parameters::default()).unwrap());
+        let config = NodeConfig::new(network, directory.path());
+        let mut node = Node::start(config.clone()).await.unwrap();
+        let id = node.handle().submit_transaction(Transaction(vec![1])).unwrap();
+        node.tasks.spawn(async { panic!("a planted bug") });
+        assert!(tokio::spawn(node.run_until(std::future::pending())).await.unwrap_err().is_panic());
+        assert!(Node::start(config).await.unwrap().handle().pool().contains(&id));
     }
 }

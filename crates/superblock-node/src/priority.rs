@@ -1,5 +1,7 @@
 //! Threads that yield the CPU to the rest of the node. Only Linux has priorities per thread.
 
+use std::thread;
+
 /// The distance from the highest priority to the lowest.
 const NICE_RANGE: i32 = 39;
 
@@ -12,14 +14,19 @@ pub(crate) fn lower_thread_priority(nice_increment: i32) {
     }
 }
 
-/// Runs `job` on a thread of the lowest priority, and waits for it. `job` must hold no shared lock for long.
-pub(crate) fn run_on_idle_time<T: Send>(job: impl FnOnce() -> T + Send) -> T {
+/// Runs `job` on a thread of the lowest priority, and waits for it. If the system refuses that thread, `job` runs at the
+/// caller's priority. It must hold no shared lock for long.
+pub(crate) fn run_on_idle_time<T: Send>(mut job: impl FnMut() -> T + Send) -> T {
     let run_job = || {
         lower_thread_priority(NICE_RANGE);
         job()
     };
-    std::thread::scope(|scope| scope.spawn(run_job).join())
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    match thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, run_job).map(|thread| thread.join())
+    }) {
+        Ok(result) => result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        Err(_) => job(),
+    }
 }
 
 #[cfg(all(test, target_os = "linux"))]

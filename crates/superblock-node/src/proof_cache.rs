@@ -5,27 +5,30 @@
 
 use std::{
     fs,
-    io::Read,
-    path::{Path, PathBuf},
+    io::{Read, Write},
+    path::PathBuf,
 };
 
 use parking_lot::Mutex;
 use superblock_chain::{Consensus, Hash};
+use superblock_net::FileAccess;
 use superblock_proof::Proof;
+use superblock_store::DataDirectory;
 
 const FILE_NAME: &str = "proof.cache";
 /// Far above any proof. The rest of a longer file is not read.
 const MAXIMUM_FILE_LENGTH: u64 = 16 << 20;
 
 pub(crate) struct ProofCache {
+    directory: DataDirectory,
     path: PathBuf,
     /// The tip of the proof in the file, if known.
     tip_hash: Mutex<Option<Hash>>,
 }
 
 impl ProofCache {
-    pub(crate) fn new(data_directory: &Path) -> Self {
-        Self { path: data_directory.join(FILE_NAME), tip_hash: Mutex::new(None) }
+    pub(crate) fn new(directory: DataDirectory) -> Self {
+        Self { path: directory.path().join(FILE_NAME), directory, tip_hash: Mutex::new(None) }
     }
 
     /// Returns `None` if the file is missing, damaged or of another network.
@@ -41,7 +44,10 @@ impl ProofCache {
     pub(crate) fn save_proof(&self, proof: &Proof) {
         let mut tip_hash = self.tip_hash.lock();
         if *tip_hash != Some(proof.tip().hash) {
-            let result = fs::write(&self.path, proof.encode_file());
+            let result = self
+                .directory
+                .recreate_file(FILE_NAME, FileAccess::Public.to_mode())
+                .and_then(|mut file| file.write_all(&proof.encode_file()));
             let log_error =
                 |error: &_| tracing::warn!(path = %self.path.display(), %error, "cannot cache the proof");
             *tip_hash = result.inspect_err(log_error).ok().map(|()| proof.tip().hash);

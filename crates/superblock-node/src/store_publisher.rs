@@ -5,7 +5,7 @@ use superblock_store::Store;
 
 use crate::{NodeHandle, NodeInbox, Snapshot};
 
-/// Publishes the chain of one [`Store`], for a program that runs [`crate::server::run`] or
+/// Publishes the chain of one [`Store`], for a program that runs [`crate::server::start`] or
 /// [`crate::http::run`] without a [`crate::Node`]. A store exposes only flushed commits.
 ///
 /// The holder of a handle can neither replace its snapshot nor create a handle for another:

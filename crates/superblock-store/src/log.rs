@@ -100,19 +100,19 @@ impl Log {
         file.append(format!("{} {}\n", self.id, self.file_length).as_bytes())
     }
 
-    /// Writes a new log for `view` if another program removed, replaced or changed the file.
+    /// Writes a new log for `view` if another program removed, replaced or changed the file. Fails without the lock.
     pub(crate) fn restore_file(
         &mut self,
         directory: &dyn Directory,
         view: &StoreView,
     ) -> Result<(), StoreError> {
+        directory.check_lock()?;
         if self.is_intact(directory) {
             // Only a commit fails without the space.
             self.reserve_space(directory, 0).ok();
             return Ok(());
         }
         let path = directory.path().join(LOG_FILE_NAME);
-        directory.check_lock()?;
         tracing::error!(path = %path.display(), "the log was removed, replaced or damaged; writing it again");
         directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
         *self = Self::write_file(directory, directory.create_reserved_file(TEMPORARY_LOG_FILE_NAME)?, view)?;

@@ -16,7 +16,7 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use memmap2::{Advice, Mmap, UncheckedAdvice};
+use memmap2::{Advice, Mmap, MmapOptions, UncheckedAdvice};
 
 use crate::directory::MappedFile;
 
@@ -91,9 +91,10 @@ impl Mapping {
     pub(crate) fn new(file: &File) -> io::Result<Self> {
         // SAFETY: no store modifies a sealed file. If another program does, no read faults, and no
         // length or index is derived from bytes that were not copied first.
-        let mapping = Self(unsafe { Mmap::map(file) }?);
-        // Read-ahead would multiply the I/O of an audit, whose reads are scattered.
-        mapping.0.advise(Advice::Random)?;
+        // FUSE mounts with `direct_io` permit only a private mapping, which shares its unwritten pages too.
+        let mapping = Self(unsafe { MmapOptions::new().map_copy_read_only(file) }?);
+        // Read-ahead would multiply the I/O of an audit, whose reads are scattered. A failed hint only costs time.
+        let _ = mapping.0.advise(Advice::Random);
         let (addresses, mut registry) = (mapping.0.as_ptr_range(), lock_registry());
         if registry.previous_action.is_none() {
             registry.install_handler()?;

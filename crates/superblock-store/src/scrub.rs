@@ -56,8 +56,10 @@ impl Store {
     /// changed log is written again.
     ///
     /// # Errors
-    /// [`StoreError::Io`] if the log cannot be written again, which fails the store.
+    /// [`StoreError::Io`] if the lock is lost or the log cannot be written again, which fails the store.
     pub fn check_files(&self) -> Result<(), StoreError> {
+        // Under a mount, the segments are only hidden.
+        self.context.record_failure(self.context.directory.check_lock())?;
         for segment in self.view().segments.iter().filter(|segment| segment.get_damage().is_none()) {
             if let Some(cause) = segment.find_file_change(&*self.context.directory) {
                 self.record_damage(segment, cause);

@@ -3,16 +3,14 @@
 use std::{
     collections::HashSet,
     fmt,
-    panic::resume_unwind,
     path::Path,
     sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock},
-    thread,
 };
 
 use superblock_chain::{ChainView, Consensus};
 
 use crate::{
-    Block, Branch, StoreError, StoreView,
+    Block, Branch, DirectoryLock, StoreError, StoreView,
     chain_index::{ChainIndex, is_index_file},
     commit::Commit,
     context::{Context, Limits},
@@ -56,11 +54,13 @@ impl Store {
         consensus: &Consensus,
         limits: Limits,
     ) -> Result<Self, StoreError> {
-        Self::open_directory(
-            Arc::new(SystemDirectory::open_exclusive(directory.as_ref())?),
-            consensus,
-            limits,
-        )
+        let lock = DirectoryLock::acquire(directory.as_ref())?;
+        Self::open_directory(Arc::new(SystemDirectory::from_lock(lock)), consensus, limits)
+    }
+
+    /// Like [`Self::open`], for a caller that has other files in the directory of `lock`.
+    pub fn open_with_lock(lock: DirectoryLock, consensus: &Consensus) -> Result<Self, StoreError> {
+        Self::open_directory(Arc::new(SystemDirectory::from_lock(lock)), consensus, Limits::default())
     }
 
     pub(crate) fn open_directory(
@@ -88,19 +88,16 @@ impl Store {
         // The log that was read may exist only in the page cache, even if a flush now succeeds.
         // Writing a new one makes it durable, drops a torn frame and restores damaged frame copies.
         directory.remove_file(TEMPORARY_LOG_FILE_NAME)?;
-        // Mapping takes time for each segment, so it runs while the log waits for its flushes.
-        let (log, view) = thread::scope(|scope| {
-            let mapper = scope.spawn(|| view.map_files(&*directory, &file_names, flush_errors));
-            let log = Log::create(&*directory, &view).or_else(|error| {
-                if !error.is_disk_full() {
-                    return Err(error);
-                }
-                remove_unlogged_segments(&*directory, &file_names)?;
-                Log::create(&*directory, &view)
-            });
-            (log, mapper.join().unwrap_or_else(|panic| resume_unwind(panic)))
-        });
-        let (log, view) = (log?, view?);
+        let log = Log::create(&*directory, &view).or_else(|error| {
+            if !error.is_disk_full() {
+                return Err(error);
+            }
+            remove_unlogged_segments(&*directory, &file_names)?;
+            Log::create(&*directory, &view)
+        })?;
+        // On a file system without `mmap`, every segment would count as damaged, and no repair would succeed.
+        directory.map_file(LOG_FILE_NAME)?;
+        let view = view.map_files(&*directory, &file_names, flush_errors)?;
         let used_names: HashSet<_> = view.list_file_names().collect();
         file_names
             .iter()
@@ -110,11 +107,6 @@ impl Store {
         let context = Arc::new(Context::new(directory, limits));
         let changed_segments = Mutex::new(list_changed_segments(&view.segments, log_stamp));
         Ok(Self { context, log: Mutex::new(log), view: RwLock::new(Arc::new(view)), changed_segments })
-    }
-
-    /// Returns a guard that keeps the directory locked, also after this store is dropped.
-    pub fn retain_lock(&self) -> Arc<dyn Send + Sync> {
-        self.context.clone()
     }
 
     /// Returns the chain of the last completed commit. It never waits for the disk.

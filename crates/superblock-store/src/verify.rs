@@ -1,8 +1,8 @@
 //! Revalidation of a whole stored chain.
 
-use std::{collections::BTreeMap, ops::Range, path::Path, thread, time::Duration};
+use std::{collections::BTreeMap, ops::Range, path::Path, sync::LazyLock, thread, time::Duration};
 
-use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
 use serde::Serialize;
 use superblock_chain::{ReadError, payload};
 
@@ -32,6 +32,17 @@ pub struct Verification {
     pub verified_block_count: u64,
 }
 
+/// Runs `job` in a pool, or else on the calling thread alone. The global pool of `rayon` panics if a thread is refused.
+fn run_on_all_cores<T: Send>(job: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| ThreadPoolBuilder::new().build().ok());
+    if let Some(pool) = &*POOL {
+        return pool.install(job);
+    }
+    // The thread remains in this pool, so a second call fails and changes nothing.
+    std::mem::forget(ThreadPoolBuilder::new().num_threads(1).use_current_thread().build());
+    job()
+}
+
 impl StoreView {
     /// Checks every checksum, consensus rule, history node, payload and index entry, on all cores.
     /// Calls `report_progress` with the block count of each finished task.
@@ -39,19 +50,22 @@ impl StoreView {
     /// Each task starts from the stored state before its first block. That is sound because the
     /// earlier tasks derive and compare that state, beginning at genesis.
     pub fn verify_chain(&self, report_progress: impl Fn(u64) + Sync) -> Verification {
-        self.verify_files(0, report_progress)
+        run_on_all_cores(|| self.verify_files(0, &report_progress))
     }
 
     /// Like [`Self::verify_chain`], but only compares the leading segments that are identical in
     /// `verified`, which must have passed without a defect. Their blocks count as verified.
     pub fn verify_chain_after(&self, verified: &Self) -> Verification {
+        run_on_all_cores(|| self.verify_files(self.count_identical_segments(verified), |_| {}))
+    }
+
+    fn count_identical_segments(&self, verified: &Self) -> usize {
         let pairs = self.segments.par_iter().zip(&verified.segments[..]);
-        let shared_count = pairs
+        pairs
             .position_first(|(segment, other)| {
                 self.consensus != verified.consensus || !segment.is_identical(other)
             })
-            .unwrap_or(self.segments.len().min(verified.segments.len()));
-        self.verify_files(shared_count, |_| {})
+            .unwrap_or(self.segments.len().min(verified.segments.len()))
     }
 
     /// Checks that the log in `directory`, from which this chain was read, has both copies of each frame and

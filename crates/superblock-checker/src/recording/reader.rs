@@ -115,7 +115,7 @@ fn convert_event(time_us: u64, event: NodeEvent, node: &mut Option<PublicKey>) -
             let mined = node.map(|node| MinedBlock { time_us, node });
             return Ok(Record::Block(BlockRecord { block, parent_hash, mined }));
         }
-        NodeEvent::Started { key, state } => {
+        NodeEvent::Started { key, state, .. } => {
             *node = Some(key);
             (NodeChange::Started, state)
         }

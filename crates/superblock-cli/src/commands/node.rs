@@ -7,14 +7,17 @@ mod settings;
 
 use std::{
     path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
     time::Duration,
 };
 
 use anyhow::Context;
-use serde_json::json;
+use serde_json::{Value, json};
 use superblock_chain::ChainView;
 use superblock_net::{read_bounded_file, read_text_file};
-use superblock_node::{AdoptListError, Node, NodeConfig, NodeHandle, Problem};
+use superblock_node::{AdoptListError, Node, NodeConfig, NodeHandle, Problem, build_runtime};
+use superblock_store::{DataDirectory, DirectoryLock};
 use superblock_wire::{MAXIMUM_PEER_LIST_BYTES, SignedPeerList};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -25,7 +28,7 @@ use self::{
 };
 use crate::output::{ExitStatus, Output};
 
-/// Run one full node until SIGINT or SIGTERM. SIGHUP reloads the seeds, the publisher, --peer-list, --log-level and --drain.
+/// Run one full node until SIGINT or SIGTERM. SIGHUP reopens --event-log, and reloads the seeds, the publisher, --peer-list, --log-level and --drain.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     superblock node --network history/network.toml --data-directory history --listen 127.0.0.1:7400 --mine\n  \
@@ -55,8 +58,11 @@ fn fix_mmap_threshold() {
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     #[cfg(target_env = "gnu")]
     fix_mmap_threshold();
-    let logging = NodeLogging::start(output)?;
-    Ok(run_node(&arguments, output, &logging).unwrap_or_else(|error| {
+    let logging = NodeLogging::start(output).context("cannot start the log's thread")?;
+    let runtime = build_runtime(&mut tokio::runtime::Builder::new_multi_thread());
+    let runtime = runtime.context("cannot start the node's threads");
+    let result = runtime.and_then(|runtime| runtime.block_on(run_node(&arguments, output, &logging)));
+    Ok(result.unwrap_or_else(|error| {
         logging.print_line(&output.format_error(&error));
         ExitStatus::Failure
     }))
@@ -102,6 +108,7 @@ fn adopt_peer_list(settings: &Settings, node: &NodeHandle, is_reload: bool) -> a
 fn reload_config(
     arguments: &Arguments,
     initial: &Settings,
+    directory: &DataDirectory,
     node: &NodeHandle,
     logging: &NodeLogging,
 ) -> anyhow::Result<()> {
@@ -113,8 +120,7 @@ fn reload_config(
         hash == expected_hash,
         "the network file has the genesis hash {hash}, expected {expected_hash}"
     );
-    let data_directory = initial.data_directory.as_ref().expect("the node started with a data directory");
-    node.peer_list().set_publisher(&config.network, data_directory);
+    node.peer_list().set_publisher(&config.network, directory);
     adopt_peer_list(&settings, node, true)?;
     logging.set_level(settings.log_level)?;
     tracing::info!(seed_count = config.network.peers.len(), "reloaded the configuration");
@@ -128,21 +134,28 @@ fn reload_config(
     Ok(())
 }
 
-/// Prints the node's addresses from a thread of its own, because standard output can block too.
-fn announce_node(node: &Node, output: Output) {
-    let (peer, tip) = (node.address().clone(), node.handle().load_snapshot().tip());
+/// Returns the node's addresses as JSON and as text.
+fn describe_node(node: &Node) -> (Value, String) {
+    let (peer, tip) = (node.address(), node.handle().load_snapshot().tip());
     let http_url = node.http_address().map(|address| format!("http://{address}"));
     let http_line = http_url.as_ref().map(|url| format!("HTTP API: {url}")).unwrap_or_default();
-    std::thread::spawn(move || {
-        let text = format!("Listening as {peer} at height {}\n{http_line}", tip.height);
-        if let Err(error) = output.print_result(&json!({ "peer": peer, "http": http_url, "tip": tip }), text)
+    let text = format!("Listening as {peer} at height {}\n{http_line}", tip.height);
+    (json!({ "peer": peer, "http": http_url, "tip": tip }), text)
+}
+
+/// Starts a thread that prints one result, because standard output can block too.
+fn start_announcer(output: Output) -> std::io::Result<mpsc::Sender<(Value, String)>> {
+    let (sender, receiver) = mpsc::channel();
+    thread::Builder::new().spawn(move || {
+        if let Ok((result, text)) = receiver.recv()
+            && let Err(error) = output.print_result(&result, text)
         {
             tracing::warn!("{error:#}");
         }
-    });
+    })?;
+    Ok(sender)
 }
 
-#[tokio::main]
 async fn run_node(
     arguments: &Arguments,
     output: Output,
@@ -152,12 +165,17 @@ async fn run_node(
     let mut hangup = signal(SignalKind::hangup())?;
     let (settings, config) = load_config(&arguments.settings, arguments.config.as_deref())?;
     logging.set_level(settings.log_level)?;
-    settings.event_log.as_deref().map(|path| logging.open_event_log(path)).transpose()?;
-    let identity = Identity::load(settings.key_file.as_deref(), &config.data_directory)?;
+    let announcements = start_announcer(output).context("cannot start the thread that prints the address")?;
+    let directory_lock = DirectoryLock::acquire(&config.data_directory)?;
+    let directory = directory_lock.to_directory();
+    let open_event_log =
+        || settings.event_log.as_deref().map_or(Ok(()), |path| logging.open_event_log(path, &directory));
+    open_event_log()?;
+    let identity = Identity::load(settings.key_file.as_deref(), directory.clone())?;
     let offset_path = arguments.clock_offset_file.clone();
     let clock_offset_seconds = offset_path.as_deref().and_then(read_clock_offset).unwrap_or(0);
     let config = NodeConfig { key_pair: identity.key_pair.clone(), clock_offset_seconds, ..config };
-    let node = Node::start_with_setup(config, |handle| {
+    let node = Node::start_with_setup(config, directory_lock, |handle| {
         logging.attach_node(handle)?;
         identity.save(handle)?;
         adopt_peer_list(&settings, handle, false)
@@ -165,10 +183,12 @@ async fn run_node(
     .await?;
     let handle = node.handle().clone();
     offset_path.map(|path| tokio::spawn(follow_clock_offset(path, handle.clone())));
-    announce_node(&node, output);
+    announcements.send(describe_node(&node)).ok();
     let reload_on_hangup = async {
         while hangup.recv().await.is_some() {
-            let error = reload_config(arguments, &settings, &handle, logging).err();
+            // A rotation must not depend on a valid configuration, nor the reverse.
+            let error =
+                open_event_log().and(reload_config(arguments, &settings, &directory, &handle, logging)).err();
             handle.problems().clear_problem(Problem::ReloadFailed);
             error.inspect(|error| {
                 handle.problems().report_problem(Problem::ReloadFailed, format_args!("{error:#}"))

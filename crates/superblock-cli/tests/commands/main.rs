@@ -14,6 +14,7 @@ mod generate;
 mod hostile_node;
 mod key_rotation;
 mod list_network;
+mod lost_locks;
 mod machine_faults;
 mod manual;
 mod node;
@@ -24,6 +25,8 @@ mod peer_list;
 mod peer_list_check;
 mod pool_floods;
 mod released_files;
+#[cfg(target_os = "linux")]
+mod resource_limits;
 #[cfg(target_os = "linux")]
 mod restrictions;
 mod scenario;

@@ -8,6 +8,9 @@ use std::{
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use superblock_net::StoredFile;
+use superblock_node::NodeEvent;
+use superblock_wire::NetworkFile;
 
 use crate::support::{Process, Workspace, fetch_body, fetch_status, fetch_tip, has_metric, wait_until};
 
@@ -61,6 +64,23 @@ fn format_url(node: &Value, path: &str) -> String {
     format!("{}{path}", node["http"].as_str().unwrap())
 }
 
+/// Queues one transaction for each of `indexes`.
+pub fn post_payments(node: &Value, indexes: std::ops::Range<u32>) {
+    for index in indexes {
+        let response =
+            build_agent().post(format_url(node, "/v1/transactions")).send(format!("payment {index}"));
+        assert_eq!(response.unwrap().status(), 200);
+    }
+}
+
+/// Starts a node with `arguments`, asserts the size of its pool, and stops it.
+#[track_caller]
+pub fn assert_saved_transaction_count(workspace: &Workspace, arguments: &str, expected_count: u32) {
+    let (mut process, node) = start_node(workspace, arguments);
+    assert!(has_metric(&node, &format!("superblock_pool_transactions {expected_count}")));
+    assert!(process.stop_with_signal(Signal::TERM).success());
+}
+
 #[test]
 fn wrong_clock_appears_in_the_health_check_the_status_the_metrics_and_the_log() {
     let workspace = create_workspace();
@@ -112,7 +132,7 @@ fn node_with_a_blocked_log_follows_the_chain_keeps_its_event_log_and_stops() {
     let served_hash = fetch_status(&node)["tip"]["hash"].take();
     assert!(process.stop_with_signal(Signal::TERM).success());
     let events = fs::read_to_string(workspace.get_path("events")).unwrap();
-    assert!(events.lines().all(|line| superblock_node::NodeEvent::parse_log_line(line).is_some()));
+    assert!(events.lines().all(|line| NodeEvent::parse_log_line(line).is_some()));
     assert!(events.contains(&format!(r#""message":"tip_changed","hash":{served_hash}"#)));
 }
 
@@ -170,11 +190,7 @@ fn hangup_reloads_the_seeds_the_log_level_and_the_drain_setting() {
 fn queued_transactions_survive_a_shutdown_and_a_later_crash() {
     let workspace = create_workspace();
     let (mut process, node) = start_node(&workspace, "history");
-    for index in 0..100 {
-        let response =
-            build_agent().post(format_url(&node, "/v1/transactions")).send(format!("payment {index}"));
-        assert_eq!(response.unwrap().status(), 200);
-    }
+    post_payments(&node, 0..100);
     assert!(process.stop_with_signal(Signal::TERM).success());
     let pool_path = workspace.get_path("history/pool.transactions");
     let mut bytes = fs::read(&pool_path).unwrap();
@@ -196,6 +212,63 @@ fn queued_transactions_survive_a_shutdown_and_a_later_crash() {
     let (_process, node) = start_node(&workspace, "history");
     assert!(has_metric(&node, "superblock_pool_transactions 0"));
     assert_eq!(fs::read(pool_path.with_extension("corrupt")).unwrap(), bytes);
+}
+
+#[test]
+fn saved_transactions_are_restored_only_on_their_own_network() {
+    let workspace = create_workspace();
+    workspace.run_command("generate --blocks 100 --name other --output-directory other", 0);
+    let (mut process, node) = start_node(&workspace, "history");
+    post_payments(&node, 0..5);
+    assert!(process.stop_with_signal(Signal::TERM).success());
+    fs::rename(
+        workspace.get_path("history/pool.transactions"),
+        workspace.get_path("other/pool.transactions"),
+    )
+    .unwrap();
+
+    for (index, expected_count) in [(5, 1), (6, 2)] {
+        let command_line = NODE_COMMAND.replace("history", "other") + " --data-directory other";
+        let (mut process, node) = workspace.start_server(&command_line);
+        post_payments(&node, index..index + 1);
+        assert!(has_metric(&node, &format!("superblock_pool_transactions {expected_count}")));
+        assert!(process.stop_with_signal(Signal::TERM).success());
+    }
+    fs::rename(workspace.get_path("other/0-5.overflow"), workspace.get_path("history/0-5.overflow")).unwrap();
+    assert_saved_transaction_count(&workspace, "history", 5);
+}
+
+#[test]
+fn hangup_reopens_a_rotated_event_log_and_loses_no_event() {
+    let workspace = create_workspace();
+    fs::create_dir(workspace.get_path("logs")).unwrap();
+    let (mut process, node) =
+        start_node(&workspace, "history --event-log logs/events --mine --mining-interval 10ms");
+    wait_for_line(&workspace, "logs/events", "tip_changed");
+    // While the path is unusable, the events go to the previous file.
+    fs::rename(workspace.get_path("logs"), workspace.get_path("old-logs")).unwrap();
+    process.send_signal(Signal::HUP);
+    assert!(wait_for_problem(&node, "reload_failed").contains("cannot open the event log logs/events"));
+    fs::create_dir(workspace.get_path("logs")).unwrap();
+    workspace.create_file("logs/events");
+    process.send_signal(Signal::HUP);
+    wait_for_line(&workspace, "logs/events", "tip_changed");
+    assert!(process.stop_with_signal(Signal::TERM).success());
+
+    let text =
+        String::from_utf8(["old-logs/events", "logs/events"].map(|name| workspace.read_file(name)).concat())
+            .unwrap();
+    let events = Vec::from_iter(text.lines().map(|line| NodeEvent::parse_log_line(line).unwrap().1));
+    let network = NetworkFile::load(&workspace.get_path("history/network.toml")).unwrap();
+    assert!(
+        matches!(events[0], NodeEvent::Started { genesis_hash, .. } if genesis_hash == Some(network.genesis_hash()))
+    );
+    let heights = Vec::from_iter(events.iter().filter_map(|event| match event {
+        NodeEvent::TipChanged { state, .. } => Some(state.tip.height),
+        _ => None,
+    }));
+    let tip_height = start_node(&workspace, "history").1["tip"]["height"].as_u64().unwrap();
+    assert_eq!(heights, Vec::from_iter(101..=tip_height));
 }
 
 #[test]

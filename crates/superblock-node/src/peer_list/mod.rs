@@ -2,22 +2,20 @@
 
 mod exchange;
 
-use std::{
-    collections::BTreeSet,
-    io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 pub(crate) use exchange::exchange_lists;
 use parking_lot::Mutex;
 use superblock_chain::Hash;
-use superblock_net::{FileAccess, read_bounded_file, write_atomically};
+use superblock_net::{FileAccess, read_bounded_file};
+use superblock_store::DataDirectory;
 use superblock_wire::{
     MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, Roles, SignedPeerList,
     SigningKey, count_peers,
 };
+
+use crate::replace_data_file;
 
 /// The copies of the saved list in a data directory. A backup of `node.*` has the second, so that a restored
 /// node still refuses retired keys. Builds before 0.4.0 read and write only the first.
@@ -48,7 +46,7 @@ struct StoreConfig {
     genesis_hash: Hash,
     /// The network file's key. A rotation in the current list supersedes it.
     publisher: SigningKey,
-    paths: [PathBuf; 2],
+    directory: DataDirectory,
 }
 
 /// A verified list with its responses.
@@ -105,16 +103,15 @@ pub struct PeerListStore {
 }
 
 impl PeerListStore {
-    /// Trusts only the publisher of `network` from now on, and loads the list saved in `data_directory`
+    /// Trusts only the publisher of `network` from now on, and loads the list saved in `directory`
     /// if that publisher is new. A list that is damaged or has another publisher is replaced from peers.
-    pub fn set_publisher(&self, network: &NetworkFile, data_directory: &Path) {
+    pub fn set_publisher(&self, network: &NetworkFile, directory: &DataDirectory) {
         let _guard = self.write_lock.lock();
         if self.get_configured_publisher() == network.publisher {
             return;
         }
-        let (genesis_hash, paths) =
-            (network.genesis_hash(), PEER_LIST_FILE_NAMES.map(|name| data_directory.join(name)));
-        let config = network.publisher.map(|publisher| StoreConfig { genesis_hash, publisher, paths });
+        let (genesis_hash, directory) = (network.genesis_hash(), directory.clone());
+        let config = network.publisher.map(|publisher| StoreConfig { genesis_hash, publisher, directory });
         self.current.store(config.as_ref().and_then(load_list));
         self.config.store(config.map(Arc::new));
         self.update_active_list();
@@ -193,10 +190,10 @@ impl PeerListStore {
         self.verify_successor(&SignedPeerList::parse(bytes)?).map(drop)
     }
 
-    /// Returns the peers of `list` and its paths, if it may replace the current list.
-    fn verify_successor(&self, list: &SignedPeerList) -> Result<(PeerList, [PathBuf; 2]), AdoptListError> {
+    /// Returns the peers of `list` and its directory, if it may replace the current list.
+    fn verify_successor(&self, list: &SignedPeerList) -> Result<(PeerList, DataDirectory), AdoptListError> {
         let config = self.config.load_full().ok_or(AdoptListError::NoPublisher)?;
-        let StoreConfig { genesis_hash, publisher, paths } = &*config;
+        let StoreConfig { genesis_hash, publisher, directory } = &*config;
         let current_keys =
             self.current.load().as_ref().map_or_else(Vec::new, |served| served.list.list_publishers());
         let is_first_named = current_keys.is_empty() && list.publisher().is_some();
@@ -214,17 +211,20 @@ impl PeerListStore {
         };
         let keys = list.list_publishers();
         if let Some(&key) = current_keys.iter().find(|key| !keys.contains(key)) {
-            return Err(AdoptListError::MissingRotation { key, path: paths[0].clone() });
+            return Err(AdoptListError::MissingRotation {
+                key,
+                path: directory.path().join(PEER_LIST_FILE_NAMES[0]),
+            });
         }
-        Ok((verified, paths.clone()))
+        Ok((verified, directory.clone()))
     }
 
     /// Saves and then serves the signed list in `bytes`, if it is newer. It waits for the disk.
     pub fn adopt_list(&self, bytes: Vec<u8>) -> Result<(), AdoptListError> {
         let list = SignedPeerList::parse(&bytes)?;
         let _guard = self.write_lock.lock();
-        let (verified, paths) = self.verify_successor(&list)?;
-        save_list(&list, &paths)?;
+        let (verified, directory) = self.verify_successor(&list)?;
+        save_list(&list, &directory)?;
         let (version, peer_count) = (verified.version, count_peers(&verified.peers));
         tracing::info!(version, peer_count, "adopted a peer list");
         self.current.store(Some(ServedList::new(list, verified)));
@@ -233,14 +233,15 @@ impl PeerListStore {
     }
 }
 
-/// Writes each of `paths` that has other contents. The second comes first, so that it is never the older one.
-fn save_list(list: &SignedPeerList, paths: &[PathBuf; 2]) -> Result<(), AdoptListError> {
+/// Writes each copy in `directory` that has other contents. The second comes first, so that it is never the older one.
+fn save_list(list: &SignedPeerList, directory: &DataDirectory) -> Result<(), AdoptListError> {
     // The signatures do not cover comments, which a node must not pass on.
     let bytes = list.to_toml();
-    for path in paths.iter().rev() {
-        if !read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES).is_ok_and(|saved| saved == bytes) {
-            write_atomically(path, &bytes, FileAccess::Public)
-                .map_err(|cause| AdoptListError::Save { path: path.clone(), cause })?;
+    for name in PEER_LIST_FILE_NAMES.into_iter().rev() {
+        let path = directory.path().join(name);
+        if !read_bounded_file(&path, MAXIMUM_PEER_LIST_BYTES).is_ok_and(|saved| saved == bytes) {
+            replace_data_file(directory, name, &bytes, FileAccess::Public)
+                .map_err(|cause| AdoptListError::Save { path, cause })?;
         }
     }
     Ok(())
@@ -248,8 +249,9 @@ fn save_list(list: &SignedPeerList, paths: &[PathBuf; 2]) -> Result<(), AdoptLis
 
 /// Returns the later of the saved copies, and writes it over the other.
 fn load_list(config: &StoreConfig) -> Option<Arc<ServedList>> {
-    let StoreConfig { genesis_hash, publisher, paths } = config;
-    let load_copy = |path: &PathBuf| {
+    let StoreConfig { genesis_hash, publisher, directory } = config;
+    let load_copy = |name: &str| {
+        let path = &directory.path().join(name);
         SignedPeerList::parse(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES).ok()?)
             .and_then(|list| {
                 list.verify_any_format(genesis_hash, publisher)
@@ -260,11 +262,11 @@ fn load_list(config: &StoreConfig) -> Option<Arc<ServedList>> {
             )
             .ok()
     };
-    let copies = paths.iter().filter_map(load_copy);
+    let copies = PEER_LIST_FILE_NAMES.into_iter().filter_map(load_copy);
     let served = copies.max_by_key(|served| {
         (served.list.list_publishers().len(), served.list.version(), !served.list.lacks_roles())
     })?;
-    if let Err(error) = save_list(&served.list, paths) {
+    if let Err(error) = save_list(&served.list, directory) {
         tracing::warn!(%error, "a copy of the peer list is outdated");
     }
     Some(served)

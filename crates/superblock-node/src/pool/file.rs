@@ -1,30 +1,30 @@
 //! Keeps the transaction pool from a shutdown until the next start.
 
-use std::{
-    error::Error,
-    fs, io,
-    path::{Path, PathBuf},
-};
+use std::io;
 
-use superblock_chain::{Hash, Transaction, payload};
-use superblock_net::read_bounded_file;
-use superblock_wire::{FileError, decode, encode};
+use superblock_chain::{Hash, Transaction};
+use superblock_store::{DataDirectory, DirectoryLock};
+use superblock_wire::FileError;
 
 use super::{
-    TransactionPool, overflow::OverflowFiles, queues::count_entry_bytes, ranking::rank_entries,
-    reservation::FileReservation, source::TOTAL_BYTE_LIMIT,
+    TransactionPool,
+    format::PoolDirectory,
+    overflow::{OverflowFiles, split_batches},
+    queues::count_entry_bytes,
+    ranking::rank_entries,
+    reservation::FileReservation,
+    source::TOTAL_BYTE_LIMIT,
 };
 
-/// The file holds the transactions' Merkle root, as a checksum, and then the transactions by ascending
-/// rank. That order keeps a flood behind other transactions, without a record of who sent them.
-pub(crate) struct PoolFile {
-    directory: PathBuf,
-    path: PathBuf,
-}
+const FILE_NAME: &str = "pool.transactions";
+
+/// The file holds the transactions by ascending rank. That order keeps a flood behind other transactions, without a record
+/// of who sent them.
+pub(crate) struct PoolFile(PoolDirectory);
 
 impl PoolFile {
-    pub fn new(data_directory: &Path) -> Self {
-        Self { directory: data_directory.to_owned(), path: data_directory.join("pool.transactions") }
+    pub fn new(directory: DataDirectory, genesis_hash: Hash) -> Self {
+        Self(PoolDirectory { directory, genesis_hash })
     }
 
     /// Closes `pool` to new transactions. Replaces the file, or removes it if the pool is empty.
@@ -40,78 +40,62 @@ impl PoolFile {
             })
         });
         pool.log_evictions();
+        let directory = &self.0.directory;
         // An insertion can outlast the node's tasks, and its reservation would change the length of the saved file.
         let reservation =
-            pool.reservation.lock().take().unwrap_or_else(|| FileReservation::new(&self.directory));
+            pool.reservation.lock().take().unwrap_or_else(|| FileReservation::new(directory.clone()));
         if transactions.is_empty() {
             // A file that remains holds only confirmed transactions, which the next start discards.
-            fs::remove_file(&self.path).ok();
-            fs::remove_file(reservation.get_path()).ok();
+            directory.remove_file(FILE_NAME).ok();
+            reservation.remove_file();
             return Ok(());
         }
-        let result = reservation.replace_file(&self.path, &encode_transactions(&transactions));
-        pool.spill_transactions(excess);
-        result.map_err(|cause| FileError::Write { path: self.path.clone(), cause })
+        let result = match reservation.replace_file(FILE_NAME, &self.0.encode_file(&transactions)) {
+            Err(cause) if directory.check_lock().is_err() => self
+                .append_with_new_lock(transactions.into_iter().chain(excess))
+                .map_err(|error| io::Error::other(format!("{cause}; {error}"))),
+            result => {
+                pool.spill_transactions(excess);
+                result
+            }
+        };
+        result.map_err(|cause| FileError::Write { path: self.0.get_path(FILE_NAME), cause })
+    }
+
+    /// Locks the directory that the path leads to now, and adds `transactions` to those that its last owner has saved.
+    fn append_with_new_lock(
+        &self,
+        transactions: impl Iterator<Item = Transaction>,
+    ) -> Result<(), Box<dyn std::error::Error>> {
+        let path = self.0.directory.path();
+        // A removed directory is not created again.
+        path.metadata()?;
+        let lock = DirectoryLock::acquire(path)?;
+        let mut files = OverflowFiles::open(PoolDirectory { directory: lock.to_directory(), ..self.0 })?;
+        Ok(split_batches(transactions).try_for_each(|batch| files.append_file(&batch))?)
     }
 
     /// Makes `pool` use the data directory, and queues the saved transactions without searching a chain
-    /// that may be corrupt. The file remains, in case this run crashes.
+    /// that may be corrupt. The file remains, in case this run crashes. That of another network becomes one of
+    /// that network's overflow files.
     pub fn restore_pool(&self, pool: &TransactionPool) -> Result<(), FileError> {
-        let (transactions, files) = (load_transactions(&self.path)?, OverflowFiles::open(&self.directory));
+        let (mut saved, mut files) = (self.0.load_file(FILE_NAME)?, OverflowFiles::open(self.0.clone())?);
+        if self.0.is_other_network(FILE_NAME, saved.genesis_hash) {
+            files.add_ignored_file(FILE_NAME, std::mem::take(&mut saved.transactions).len())?;
+        }
         pool.change_state(|state| {
             state.overflow_transaction_count = files.count_transactions();
-            transactions.into_iter().for_each(|transaction| state.queues.restore_transaction(transaction));
+            saved
+                .transactions
+                .into_iter()
+                .for_each(|transaction| state.queues.restore_transaction(transaction));
         });
         *pool.overflow_files.lock() = Some(files);
-        let reservation = FileReservation::new(&self.directory);
-        // A killed run of another user may have left a file that this one cannot open.
-        fs::remove_file(reservation.get_path()).ok();
-        *pool.reservation.lock() = Some(reservation);
+        *pool.reservation.lock() = Some(FileReservation::new(self.0.directory.clone()));
         // The next save needs space beside the restored file. Each insertion repeats a failed reservation.
         if pool.state.lock().queues.count_transactions() > 0 {
             pool.reserve_disk_space(0).ok();
         }
         Ok(())
     }
-}
-
-pub(super) fn encode_transactions(transactions: &[Transaction]) -> Vec<u8> {
-    encode(&(payload::compute_root(transactions), transactions))
-}
-
-/// Returns the transactions in `path`, if it exists.
-pub(super) fn load_transactions(path: &Path) -> Result<Vec<Transaction>, FileError> {
-    decode_or_rename_file(path, read_bounded_file(path, TOTAL_BYTE_LIMIT))
-}
-
-/// A corrupt file is renamed, so that nothing replaces it. After an error, `path` is unchanged and may be intact.
-pub(super) fn decode_or_rename_file(
-    path: &Path,
-    read_result: Result<Vec<u8>, FileError>,
-) -> Result<Vec<Transaction>, FileError> {
-    let result = match read_result {
-        Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        // Even an I/O error can be transient, so only the contents show that a file is corrupt.
-        Err(FileError::Read { path, cause }) if cause.kind() != io::ErrorKind::FileTooLarge => {
-            return Err(FileError::Read { path, cause });
-        }
-        Err(error) => Err(error.into()),
-        Ok(bytes) => decode_transactions(&bytes),
-    };
-    Ok(result.unwrap_or_else(|error| {
-        let new_path = path.with_extension("corrupt");
-        let is_renamed = fs::rename(path, &new_path).is_ok();
-        tracing::error!(%error, ?new_path, is_renamed, "cannot restore the queued transactions");
-        Vec::new()
-    }))
-}
-
-fn decode_transactions(bytes: &[u8]) -> Result<Vec<Transaction>, Box<dyn Error>> {
-    let (expected_root, transactions): (Hash, Vec<Transaction>) = decode(bytes)?;
-    let root = payload::compute_root(&transactions);
-    if root != expected_root {
-        return Err(format!("the transactions have the root {root}, expected {expected_root}").into());
-    }
-    transactions.iter().try_for_each(Transaction::check_size)?;
-    Ok(transactions)
 }

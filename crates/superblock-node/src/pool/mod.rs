@@ -2,6 +2,7 @@
 //! shared equally between sources. `journal/fair-pool.md` compares the alternatives.
 
 mod file;
+mod format;
 mod mined_ids;
 mod overflow;
 mod queues;

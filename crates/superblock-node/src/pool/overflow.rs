@@ -1,20 +1,13 @@
 //! Orphaned transactions return to the pool, and wait in files while it has no space for them.
 
-use std::{
-    collections::BTreeSet,
-    fs, io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, fs, io, sync::Arc};
 
 use superblock_chain::{ChainView, Transaction};
-use superblock_net::{FileAccess, write_atomically};
 use superblock_store::StoreError;
+use superblock_wire::FileError;
 
 use super::{
-    Origin, RankClass, SubmitError, TransactionPool,
-    file::{encode_transactions, load_transactions},
-    queues::count_entry_bytes,
+    Origin, RankClass, SubmitError, TransactionPool, format::PoolDirectory, queues::count_entry_bytes,
     reservation::FileReservation,
 };
 
@@ -27,44 +20,83 @@ const MAXIMUM_FILE_COUNT: usize = 1024;
 /// The sequence number and the transaction count of a file, which form its name.
 type FileKey = (u64, usize);
 
-/// A first-in, first-out queue of files in the format of [`super::PoolFile`].
+fn format_file_name((sequence, transaction_count): FileKey) -> String {
+    format!("{sequence}-{transaction_count}{FILE_EXTENSION}")
+}
+
+fn parse_file_name(name: &str) -> Option<FileKey> {
+    let (sequence, count) = name.strip_suffix(FILE_EXTENSION)?.split_once('-')?;
+    Some((sequence.parse().ok()?, count.parse().ok()?))
+}
+
+/// Divides `transactions` into the contents of files.
+pub(super) fn split_batches(
+    mut transactions: impl Iterator<Item = Transaction>,
+) -> impl Iterator<Item = Vec<Transaction>> {
+    std::iter::from_fn(move || {
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while byte_count < BATCH_BYTES
+            && let Some(transaction) = transactions.next()
+        {
+            byte_count += count_entry_bytes(&transaction);
+            batch.push(transaction);
+        }
+        (!batch.is_empty()).then_some(batch)
+    })
+}
+
+/// A first-in, first-out queue of files. Those of other networks stay in the directory, and are not part of it.
 pub(super) struct OverflowFiles {
-    directory: PathBuf,
+    directory: PoolDirectory,
     keys: BTreeSet<FileKey>,
+    next_sequence: u64,
 }
 
 impl OverflowFiles {
-    pub fn open(directory: &Path) -> Self {
-        let parse_name = |entry: fs::DirEntry| {
-            let name = entry.file_name();
-            let (sequence, count) = name.to_str()?.strip_suffix(FILE_EXTENSION)?.split_once('-')?;
-            Some((sequence.parse().ok()?, count.parse().ok()?))
-        };
-        let entries = fs::read_dir(directory).inspect_err(
-            |error| tracing::error!(?directory, %error, "cannot list the pool's overflow files"),
+    pub fn open(directory: PoolDirectory) -> Result<Self, FileError> {
+        let path = directory.directory.path();
+        let entries: Vec<_> = fs::read_dir(path)
+            .and_then(Iterator::collect)
+            .map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
+        let mut keys = BTreeSet::from_iter(
+            entries.iter().filter_map(|entry| parse_file_name(entry.file_name().to_str()?)),
         );
-        Self {
-            directory: directory.to_owned(),
-            keys: entries.into_iter().flatten().flatten().filter_map(parse_name).collect(),
-        }
-    }
-
-    fn get_path(&self, (sequence, transaction_count): FileKey) -> PathBuf {
-        self.directory.join(format!("{sequence}-{transaction_count}{FILE_EXTENSION}"))
+        let next_sequence = keys.last().map_or(0, |(sequence, _)| sequence.saturating_add(1));
+        keys.retain(|key| {
+            let name = format_file_name(*key);
+            let genesis_hash = directory.read_genesis_hash(&name).ok().flatten();
+            if genesis_hash.is_none() {
+                // This adds the network to the file. An unreadable one is checked when it is loaded.
+                directory.load_file(&name).ok();
+            }
+            !directory.is_other_network(&name, genesis_hash)
+        });
+        Ok(Self { directory, keys, next_sequence })
     }
 
     pub fn count_transactions(&self) -> usize {
         self.keys.iter().map(|(_, transaction_count)| transaction_count).sum()
     }
 
-    fn append_file(&mut self, transactions: &[Transaction]) -> Result<(), String> {
+    fn allocate_key(&mut self, transaction_count: usize) -> FileKey {
+        let sequence = self.next_sequence;
+        self.next_sequence = sequence.saturating_add(1);
+        (sequence, transaction_count)
+    }
+
+    /// Renames the file `name`, which has `transaction_count` transactions of another network, to an overflow file.
+    pub fn add_ignored_file(&mut self, name: &str, transaction_count: usize) -> Result<(), FileError> {
+        let new_name = format_file_name(self.allocate_key(transaction_count));
+        let result = self.directory.directory.rename_file(name, &new_name);
+        result.map_err(|cause| FileError::Write { path: self.directory.get_path(name), cause })
+    }
+
+    pub fn append_file(&mut self, transactions: &[Transaction]) -> Result<(), String> {
         if self.keys.len() >= MAXIMUM_FILE_COUNT {
             return Err(format!("the limit of {MAXIMUM_FILE_COUNT} overflow files is reached"));
         }
-        let key = (self.keys.last().map_or(0, |(sequence, _)| sequence + 1), transactions.len());
-        let path = self.get_path(key);
-        write_atomically(&path, &encode_transactions(transactions), FileAccess::Private)
-            .map_err(|error| format!("cannot write {}: {error}", path.display()))?;
+        let key = self.allocate_key(transactions.len());
+        self.directory.write_file(&format_file_name(key), transactions).map_err(|error| error.to_string())?;
         self.keys.insert(key);
         Ok(())
     }
@@ -121,14 +153,7 @@ impl TransactionPool {
 
     /// Writes `transactions` to overflow files, and evicts those that it cannot write.
     pub(super) fn spill_transactions(&self, transactions: impl IntoIterator<Item = Transaction>) {
-        let (mut transactions, mut batch, mut byte_count) =
-            (transactions.into_iter().peekable(), Vec::new(), 0);
-        while let Some(transaction) = transactions.next() {
-            byte_count += count_entry_bytes(&transaction);
-            batch.push(transaction);
-            if byte_count < BATCH_BYTES && transactions.peek().is_some() {
-                continue;
-            }
+        for batch in split_batches(transactions.into_iter()) {
             let mut files = self.overflow_files.lock();
             match files.as_mut().map_or_else(
                 || Err("the pool has no directory".to_owned()),
@@ -140,34 +165,37 @@ impl TransactionPool {
                     tracing::error!(error, transaction_count = batch.len(), "evicted transactions");
                 }
             }
-            (batch, byte_count) = (Vec::new(), 0);
         }
     }
 
     /// Queues the transactions of the oldest readable overflow file if they fit, and returns whether it did.
     /// Calls must not overlap.
     pub fn load_overflow_file(&self, load_view: impl Fn() -> Arc<dyn ChainView>) -> bool {
-        let paths = self.overflow_files.lock().as_ref().map_or_else(Vec::new, |files| {
-            files.keys.iter().map(|key| (*key, files.get_path(*key))).collect()
-        });
+        let files =
+            self.overflow_files.lock().as_ref().map(|files| (files.directory.clone(), files.keys.clone()));
+        let Some((directory, keys)) = files else { return false };
         let has_space = self.state.lock().queues.count_free_recovered_bytes() >= 2 * BATCH_BYTES;
-        if paths.is_empty() || !has_space || self.reserve_disk_space(2 * BATCH_BYTES).is_err() {
+        if keys.is_empty() || !has_space || self.reserve_disk_space(2 * BATCH_BYTES).is_err() {
             return false;
         }
         let mut last_error = None;
-        let loaded_file = paths.into_iter().find_map(|(key, path)| {
-            let transactions = load_transactions(&path).map_err(|error| last_error = Some(error)).ok()?;
-            Some((key, path, transactions))
+        let loaded_file = keys.into_iter().find_map(|key| {
+            Some((
+                key,
+                directory.load_file(&format_file_name(key)).map_err(|error| last_error = Some(error)).ok()?,
+            ))
         });
         if let Some(error) = last_error {
             tracing::warn!(%error, "cannot load an overflow file yet");
         }
-        let Some((key, path, transactions)) = loaded_file else { return false };
-        self.recover_transactions(transactions, load_view);
-        let mut files = self.overflow_files.lock();
-        // The next start loads a file that remains, and discards its confirmed transactions.
-        fs::remove_file(&path).ok();
-        files.as_mut().map(|files| files.keys.remove(&key));
+        let Some((key, saved)) = loaded_file else { return false };
+        let name = format_file_name(key);
+        if !directory.is_other_network(&name, saved.genesis_hash) {
+            self.recover_transactions(saved.transactions, load_view);
+            // The next start loads a file that remains, and discards its confirmed transactions.
+            directory.directory.remove_file(&name).ok();
+        }
+        self.overflow_files.lock().as_mut().map(|files| files.keys.remove(&key));
         self.change_state(|state| state.overflow_transaction_count -= key.1);
         true
     }

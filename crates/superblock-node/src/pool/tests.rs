@@ -1,6 +1,7 @@
 use std::{collections::HashSet, net::IpAddr, ops::Range};
 
 use superblock_chain::{Consensus, MemoryChain, Parameters, payload::MAXIMUM_TRANSACTION_BYTES};
+use superblock_store::DirectoryLock;
 use superblock_wire::PublicKey;
 
 use super::{source::SHARED_BYTE_LIMIT, *};
@@ -14,6 +15,32 @@ const fn create_wallet(octets: [u8; 4]) -> Origin {
 
 fn create_transaction(index: u64, byte_count: usize) -> Transaction {
     Transaction(index.to_le_bytes().repeat(byte_count / size_of::<u64>()))
+}
+
+/// A locked data directory.
+struct TestDirectory {
+    directory: tempfile::TempDir,
+    lock: DirectoryLock,
+    genesis_hash: Hash,
+}
+
+impl TestDirectory {
+    fn new() -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        Self { lock: DirectoryLock::acquire(directory.path()).unwrap(), directory, genesis_hash: Hash::ZERO }
+    }
+
+    fn path(&self) -> &std::path::Path {
+        self.directory.path()
+    }
+
+    fn to_pool_directory(&self) -> format::PoolDirectory {
+        format::PoolDirectory { directory: self.lock.to_directory(), genesis_hash: self.genesis_hash }
+    }
+
+    fn create_pool_file(&self) -> PoolFile {
+        PoolFile::new(self.lock.to_directory(), self.genesis_hash)
+    }
 }
 
 struct Fixture {
@@ -157,8 +184,8 @@ fn reserved_spaces_neither_shrink_nor_evict() {
     }
     assert!(ids.iter().all(|id| fixture.pool.contains(id)));
 
-    let directory = tempfile::tempdir().unwrap();
-    let (file, restored) = (PoolFile::new(directory.path()), Fixture::new(2));
+    let directory = TestDirectory::new();
+    let (file, restored) = (directory.create_pool_file(), Fixture::new(2));
     file.save_pool(&fixture.pool).unwrap();
     file.restore_pool(&restored.pool).unwrap();
     assert!(ids.iter().all(|id| restored.pool.contains(id)));
@@ -166,11 +193,10 @@ fn reserved_spaces_neither_shrink_nor_evict() {
 
 #[test]
 fn a_restored_flood_delays_neither_saved_nor_new_transactions() {
-    let (mut fixture, mut restored, directory) =
-        (Fixture::new(1), Fixture::new(2), tempfile::tempdir().unwrap());
+    let (mut fixture, mut restored, directory) = (Fixture::new(1), Fixture::new(2), TestDirectory::new());
     fixture.send_until_refused(FLOOD, 256);
     let saved_id = fixture.send(HONEST, 256).unwrap();
-    let file = PoolFile::new(directory.path());
+    let file = directory.create_pool_file();
     file.save_pool(&fixture.pool).unwrap();
     file.restore_pool(&restored.pool).unwrap();
     assert_eq!(restored.pool.transaction_gauge.get(), fixture.pool.transaction_gauge.get());
@@ -181,10 +207,10 @@ fn a_restored_flood_delays_neither_saved_nor_new_transactions() {
 /// The release queued `payment 0` to `payment 99` through its HTTP API, and received SIGTERM.
 #[test]
 fn the_pool_file_of_release_0_3_0_opens_whole_and_in_order() {
-    let (fixture, directory) = (Fixture::new(1), tempfile::tempdir().unwrap());
+    let (fixture, directory) = (Fixture::new(1), TestDirectory::new());
     let bytes = include_bytes!("../../tests/fixtures/release-0.3.0.transactions");
     std::fs::write(directory.path().join("pool.transactions"), bytes).unwrap();
-    PoolFile::new(directory.path()).restore_pool(&fixture.pool).unwrap();
+    directory.create_pool_file().restore_pool(&fixture.pool).unwrap();
     let expected = Vec::from_iter((0..100).map(|index| Transaction(format!("payment {index}").into())));
     assert_eq!(fixture.pool.select_payload(&*fixture.chain), Ok(expected));
 }
@@ -309,14 +335,18 @@ fn transaction_remains_pending_when_a_block_removes_it() {
 #[test]
 fn file_is_kept_if_its_read_fails() {
     use rustix::io::Errno;
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     let path = directory.path().join("pool.transactions");
     std::fs::write(&path, "").unwrap();
     for (errno, is_kept) in
         [(Errno::ACCESS, true), (Errno::MFILE, true), (Errno::IO, true), (Errno::FBIG, false)]
     {
         let error = superblock_wire::FileError::Read { path: path.clone(), cause: errno.into() };
-        assert_eq!(super::file::decode_or_rename_file(&path, Err(error)).is_err(), is_kept, "{errno}");
+        assert_eq!(
+            directory.to_pool_directory().decode_or_rename_file("pool.transactions", Err(error)).is_err(),
+            is_kept,
+            "{errno}"
+        );
         assert_eq!(path.exists(), is_kept, "{errno}");
     }
 }
@@ -334,10 +364,10 @@ fn reorg_needs_free_space_for_its_overflow_files() {
 
 #[test]
 fn unusable_reservation_of_an_earlier_run_is_replaced() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     // Not even root can open this.
     std::os::unix::fs::symlink("pool.reserved", directory.path().join("pool.reserved")).unwrap();
-    let (pool, file) = (TransactionPool::new(&NodeMetrics::default(), 0), PoolFile::new(directory.path()));
+    let (pool, file) = (TransactionPool::new(&NodeMetrics::default(), 0), directory.create_pool_file());
     file.restore_pool(&pool).unwrap();
     pool.change_state(|state| state.queues.restore_transaction(Transaction(vec![0])));
     file.save_pool(&pool).unwrap();
@@ -345,22 +375,23 @@ fn unusable_reservation_of_an_earlier_run_is_replaced() {
 
 #[test]
 fn restored_pool_has_disk_space_for_its_next_save() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = TestDirectory::new();
     let transactions = Vec::from_iter((0..100).map(|index| create_transaction(index, 16 << 10)));
-    let bytes = super::file::encode_transactions(&transactions);
+    let bytes = directory.to_pool_directory().encode_file(&transactions);
     std::fs::write(directory.path().join("pool.transactions"), &bytes).unwrap();
-    PoolFile::new(directory.path()).restore_pool(&TransactionPool::new(&NodeMetrics::default(), 0)).unwrap();
+    directory.create_pool_file().restore_pool(&TransactionPool::new(&NodeMetrics::default(), 0)).unwrap();
     let metadata = std::fs::metadata(directory.path().join("pool.reserved"));
     assert!(metadata.is_ok_and(|metadata| metadata.len() >= bytes.len() as u64));
 }
 
 #[test]
 fn unreadable_overflow_file_is_retried_and_delays_no_other() {
-    let (directory, Fixture { pool, chain, .. }) = (tempfile::tempdir().unwrap(), Fixture::new(0));
+    let (directory, Fixture { pool, chain, .. }) = (TestDirectory::new(), Fixture::new(0));
     let transactions = [0, 1].map(|index| create_transaction(index, 256));
     let paths = [0, 1].map(|index| directory.path().join(format!("{index}-1.overflow")));
     let write_file = |index: usize| {
-        std::fs::write(&paths[index], super::file::encode_transactions(&transactions[index..=index])).unwrap()
+        std::fs::write(&paths[index], directory.to_pool_directory().encode_file(&transactions[index..=index]))
+            .unwrap()
     };
     let load_files = || {
         while pool.load_overflow_file(|| chain.clone()) {}
@@ -369,7 +400,7 @@ fn unreadable_overflow_file_is_retried_and_delays_no_other() {
     // Not even root can read a directory as a file.
     std::fs::create_dir(&paths[0]).unwrap();
     write_file(1);
-    PoolFile::new(directory.path()).restore_pool(&pool).unwrap();
+    directory.create_pool_file().restore_pool(&pool).unwrap();
     assert_eq!(load_files(), [false, true]);
     std::fs::remove_dir(&paths[0]).expect("the unreadable file keeps its name");
     write_file(0);
@@ -378,8 +409,8 @@ fn unreadable_overflow_file_is_retried_and_delays_no_other() {
 
 #[test]
 fn insertion_after_the_save_does_not_change_the_reserved_file() {
-    let (directory, mut fixture) = (tempfile::tempdir().unwrap(), Fixture::new(0));
-    let file = PoolFile::new(directory.path());
+    let (directory, mut fixture) = (TestDirectory::new(), Fixture::new(0));
+    let file = directory.create_pool_file();
     file.restore_pool(&fixture.pool).unwrap();
     fixture.pool.change_state(|state| state.queues.restore_transaction(Transaction(vec![0])));
     file.save_pool(&fixture.pool).unwrap();
@@ -388,4 +419,31 @@ fn insertion_after_the_save_does_not_change_the_reserved_file() {
         !directory.path().join("pool.reserved").exists(),
         "the insertion has opened the file of the save"
     );
+}
+
+#[test]
+fn files_of_an_earlier_release_belong_to_the_network_that_first_opens_them() {
+    let mut directory = TestDirectory::new();
+    for name in ["pool.transactions", "0-100.overflow"] {
+        let bytes = include_bytes!("../../tests/fixtures/release-0.3.0.transactions");
+        std::fs::write(directory.path().join(name), bytes).unwrap();
+    }
+    for (genesis_byte, expected_count) in [(1, 200), (2, 0), (1, 200)] {
+        directory.genesis_hash = Hash([genesis_byte; 32]);
+        let fixture = Fixture::new(0);
+        directory.create_pool_file().restore_pool(&fixture.pool).unwrap();
+        assert_eq!(fixture.pool.transaction_gauge.get(), expected_count, "network {genesis_byte}");
+    }
+}
+
+#[test]
+fn pool_is_saved_although_its_reserved_file_was_removed() {
+    let (directory, mut fixture, restored) = (TestDirectory::new(), Fixture::new(0), Fixture::new(1));
+    let file = directory.create_pool_file();
+    file.restore_pool(&fixture.pool).unwrap();
+    let id = fixture.send(HONEST, 256).unwrap();
+    std::fs::remove_file(directory.path().join("pool.reserved")).unwrap();
+    file.save_pool(&fixture.pool).unwrap();
+    file.restore_pool(&restored.pool).unwrap();
+    assert!(restored.pool.contains(&id));
 }

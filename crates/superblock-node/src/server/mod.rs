@@ -44,7 +44,7 @@ use superblock_chain::{ChainView, Hash};
 use superblock_wire::KeyPair;
 use tokio::{
     net::TcpListener,
-    runtime::{Builder, Handle, Runtime},
+    runtime::{Builder, Handle},
     task::JoinSet,
     time::sleep,
 };
@@ -66,7 +66,11 @@ pub use self::{
     metrics::ServerMetrics,
 };
 pub(crate) use self::{metrics::RequestCounts, monitor::ListStatus};
-use crate::{NodeHandle, blocking::run_blocking, descriptors::fit_client_count};
+use crate::{
+    NodeHandle,
+    blocking::{NestedRuntime, run_blocking},
+    descriptors::fit_client_count,
+};
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -89,28 +93,17 @@ struct Server {
     list_write_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
-/// Dropping it waits for the current jobs, so that the sockets are closed afterwards.
-struct ServerRuntime(Option<Runtime>);
-
-impl Drop for ServerRuntime {
-    fn drop(&mut self) {
-        // An asynchronous context forbids dropping a runtime on its own thread.
-        let runtime = self.0.take();
-        std::thread::scope(|scope| drop(scope.spawn(|| drop(runtime))));
-    }
-}
-
 /// Serves the clients of `sockets`, and passes peers to `node`. It starts as many threads as the current
-/// runtime has. Dropping the future closes the sockets and every client connection.
+/// runtime has. Dropping the returned future closes the sockets and every client connection.
 ///
-/// Raises the process's descriptor limit as far as the operating system permits.
-pub async fn run(
+/// Raises the process's descriptor limit as far as the operating system permits. Fails if it lacks a thread or a descriptor.
+pub fn start(
     sockets: ServerSockets,
     key_pair: KeyPair,
     node: NodeHandle,
     metrics: ServerMetrics,
     limits: ServerLimits,
-) {
+) -> std::io::Result<impl Future<Output = ()>> {
     let connection_limit = fit_client_count(limits.connection_count);
     let table = ConnectionTable::new(connection_limit, limits.unsent_byte_count, metrics.table().clone());
     let server = Arc::new(Server {
@@ -129,22 +122,24 @@ pub async fn run(
         list_write_lock: Arc::default(),
     });
     let core_count = server.node_runtime.metrics().num_workers();
-    let runtime = Builder::new_multi_thread()
+    let mut builder = Builder::new_multi_thread();
+    builder
         .worker_threads(core_count)
         .max_blocking_threads(DISK_THREADS_PER_CORE * core_count)
-        .thread_name("proof-server")
-        .enable_all()
-        .build()
-        .expect("a starting node has descriptors for a runtime");
+        .thread_name("proof-server");
+    let runtime = NestedRuntime::start(builder)?;
     let mut tasks = {
-        let _context = runtime.enter();
-        spawn_tasks(&server, sockets, table, core_count).expect("a new runtime accepts a socket")
+        let _context = runtime.handle.enter();
+        spawn_tasks(&server, sockets, table, core_count)?
     };
-    let _runtime = ServerRuntime(Some(runtime));
-    tokio::select! {
-        Some(Err(error)) = tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
-        () = maintain_tips(&server) => {}
-    }
+    Ok(async move {
+        // Dropping it waits for the current jobs, so that the sockets are closed afterwards.
+        let _runtime = runtime;
+        tokio::select! {
+            Some(Err(error)) = tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
+            () = maintain_tips(&server) => {}
+        }
+    })
 }
 
 fn spawn_tasks(

@@ -5,6 +5,7 @@
 use std::{fs, path::Path, sync::Arc};
 
 use superblock_chain::{BlockRecord, ChainState, ChainView, Work};
+use superblock_net::FileAccess;
 use superblock_store::{Block, StoreError, StoreView, share_history};
 
 use super::SyncContext;
@@ -23,15 +24,16 @@ struct KeptChain {
 
 /// Removes the blocks dated after `latest_timestamp`, once a durable copy of the chain exists.
 pub(crate) fn remove_future_blocks(context: &SyncContext, latest_timestamp: u64) -> Result<(), StoreError> {
-    let directory = &context.data_directory;
+    let directory = &context.chain.directory;
     context.chain.rewind_chain(latest_timestamp, |view| {
         let tip = view.read_tip()?;
         let name = format!("{NAME_PREFIX}{}-{}-{:.16}", tip.header.timestamp, tip.header.work, tip.hash);
+        let (path, marker_name) = (directory.path().join(&name), format!("{MARKER_PREFIX}{name}"));
+        let add_context = |cause| StoreError::Io { operation: "create", path: path.clone(), cause };
         // An earlier copy of this chain may be partly deleted.
-        fs::remove_dir_all(directory.join(&name)).ok();
-        share_history(directory, directory.join(&name))?;
-        let path = directory.join(format!("{MARKER_PREFIX}{name}"));
-        fs::write(&path, []).map_err(|cause| StoreError::Io { operation: "create", path, cause })
+        directory.remove_subdirectory(&name).map_err(add_context)?;
+        share_history(directory.path(), &path)?;
+        directory.recreate_file(&marker_name, FileAccess::Public.to_mode()).map(drop).map_err(add_context)
     })
 }
 
@@ -45,9 +47,18 @@ fn list_kept_chains(data_directory: &Path, prefix: &str) -> impl Iterator<Item =
     })
 }
 
+/// Returns the kept chains of `context` whose names occur after `prefix`, except those of another network.
+fn list_own_chains(context: &SyncContext, prefix: &str) -> impl Iterator<Item = KeptChain> {
+    let (directory, view) = (context.chain.directory.path(), context.chain.store.view());
+    list_kept_chains(directory, prefix).filter(move |kept| {
+        let result = StoreView::open_for_network(&directory.join(&kept.name), view.consensus());
+        !matches!(result, Err(StoreError::OtherNetwork { .. }))
+    })
+}
+
 /// Returns the heavier kept chains that are no longer in the future. As for a peer's blocks, only the local clock counts.
 fn list_due_chains(context: &SyncContext) -> impl Iterator<Item = KeptChain> {
-    list_kept_chains(&context.data_directory, "").filter(|kept| {
+    list_own_chains(context, "").filter(|kept| {
         kept.timestamp <= context.get_latest_timestamp() && kept.work > context.get_stored_work()
     })
 }
@@ -60,13 +71,13 @@ pub(crate) fn record_kept_work(context: &SyncContext) {
 
 /// Adopts each kept chain that is heavier and no longer in the future, and deletes those that are not heavier.
 pub(super) fn restore_kept_chains(context: &SyncContext) {
-    let (chain, directory) = (&context.chain, &context.data_directory);
-    for kept in list_kept_chains(directory, "").chain(list_kept_chains(directory, MARKER_PREFIX)) {
+    let (chain, directory) = (&context.chain, context.chain.directory.path());
+    for kept in list_own_chains(context, "").chain(list_own_chains(context, MARKER_PREFIX)) {
         // The operator may have deleted the directory of a marker.
         let work = if matches!(directory.join(&kept.name).try_exists(), Ok(false)) { 0 } else { kept.work };
         chain.run_if_reached(work, || {
-            fs::remove_file(directory.join(format!("{MARKER_PREFIX}{}", kept.name))).ok();
-            fs::remove_dir_all(directory.join(&kept.name)).ok();
+            chain.directory.remove_file(&format!("{MARKER_PREFIX}{}", kept.name)).ok();
+            chain.directory.remove_subdirectory(&kept.name).ok();
         });
     }
     let mut pending_work = None;
@@ -102,7 +113,7 @@ fn restore_chain(context: &SyncContext, stored_view: &StoreView, path: &Path) ->
         // The log has two copies of each frame.
         let byte_count = 2 * byte_count;
         if chain.store.count_free_bytes().is_some_and(|free_byte_count| free_byte_count < byte_count) {
-            let error = StoreError::NoSpace { directory: context.data_directory.clone(), byte_count };
+            let error = StoreError::NoSpace { directory: chain.directory.path().to_owned(), byte_count };
             chain.report_error(&error);
             return Err(error);
         }

@@ -167,17 +167,17 @@ async fn scrub_store(chain: &Arc<ChainService>) {
 #[cfg(test)]
 mod tests {
     use superblock_chain::{Consensus, Parameters};
-    use superblock_store::Store;
+    use superblock_store::{DirectoryLock, Store};
 
     use super::*;
-    use crate::proof_cache::ProofCache;
 
     /// Returns the scrub passes over an empty store in one minute.
     async fn count_scrub_passes(is_starved: bool) -> u64 {
         let directory = tempfile::tempdir().unwrap();
-        let store = Store::open(&directory, &Consensus::new(Parameters::default()).unwrap()).unwrap();
-        let (chain, _inbox) =
-            ChainService::start(store, ProofCache::new(directory.path()), mpsc::channel(1).0);
+        let lock = DirectoryLock::acquire(directory.path()).unwrap();
+        let store =
+            Store::open_with_lock(lock.clone(), &Consensus::new(Parameters::default()).unwrap()).unwrap();
+        let (chain, _inbox) = ChainService::start(store, lock.to_directory(), mpsc::channel(1).0);
         let run_monitor = async {
             for _ in 0..120 {
                 if is_starved {

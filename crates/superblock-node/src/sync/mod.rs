@@ -22,7 +22,6 @@ mod validate;
 
 use std::{
     convert::Infallible,
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -68,7 +67,6 @@ const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct SyncContext {
     pub chain: Arc<ChainService>,
     pub minimum_work: Work,
-    data_directory: PathBuf,
     /// When a part of a longer heavier chain was last flushed.
     pub last_partial_commit_time: Mutex<Option<Instant>>,
     /// Suspends new downloads while one is limited by this machine and not by its peers.
@@ -121,7 +119,6 @@ impl SyncContext {
         Self {
             chain,
             minimum_work: config.network.minimum_work,
-            data_directory: config.data_directory.clone(),
             last_partial_commit_time: Mutex::default(),
             saturation: SaturationTimer::new(Instant::now()),
             unproven_payload_bytes: AtomicU64::new(0),

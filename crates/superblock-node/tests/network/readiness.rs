@@ -251,6 +251,21 @@ impl KeptChainFixture {
 }
 
 #[tokio::test]
+async fn kept_chain_of_another_network_is_not_deleted() {
+    use superblock_chain::{Consensus, Parameters};
+    let setup = NodeSetup::new(&create_chain(10, 0), &[]);
+    // The cleanup handles the directories first, and then the markers without one.
+    let [path, marker_path] =
+        ["future-chain-1-1-0", "node.future-chain-2-2-0"].map(|name| setup.config.data_directory.join(name));
+    let consensus = Consensus::new(Parameters { name: "other".to_owned(), ..Parameters::default() }).unwrap();
+    drop(superblock_store::Store::open(&path, &consensus).unwrap());
+    fs::write(&marker_path, []).unwrap();
+    let _node = setup.start().await;
+    wait_until("the marker is deleted", || !marker_path.exists()).await;
+    StoreView::open_for_network(&path, &consensus).unwrap();
+}
+
+#[tokio::test]
 async fn kept_chain_is_restored_although_its_copy_of_the_common_blocks_is_damaged() {
     let fixture = KeptChainFixture::new().await;
     fixture.erase_records(1..201);

@@ -80,7 +80,7 @@ impl Fixture {
         let address = PeerAddress::from_key_pair(&key_pair, sockets.address());
         let http_address = http_listener.local_addr().unwrap();
         let mut tasks = JoinSet::new();
-        tasks.spawn(server::run(sockets, key_pair, node.clone(), metrics.clone(), limits));
+        tasks.spawn(server::start(sockets, key_pair, node.clone(), metrics.clone(), limits).unwrap());
         tasks.spawn(http::run(http_listener, node.clone(), metrics.clone()));
         Self {
             consensus,

@@ -223,6 +223,17 @@ async fn a_retired_key_stays_retired_after_a_restart() {
 }
 
 #[tokio::test]
+async fn a_stopped_node_saves_no_list() {
+    let directory = tempfile::tempdir().unwrap();
+    let node = start_node(directory.path(), None).await;
+    let handle = node.handle().clone();
+    node.shut_down().await.unwrap();
+    let result = handle.peer_list().adopt_list(sign_list(6, 1));
+    assert!(matches!(result, Err(AdoptListError::Save { .. })), "{result:?}");
+    assert!(superblock_node::PEER_LIST_FILE_NAMES.iter().all(|name| !directory.path().join(name).exists()));
+}
+
+#[tokio::test]
 async fn a_new_publisher_keeps_only_its_own_list() {
     let directory = tempfile::tempdir().unwrap();
     let node = start_node(directory.path(), None).await;
@@ -230,7 +241,7 @@ async fn a_new_publisher_keeps_only_its_own_list() {
     store.adopt_list(sign_rotated_list(6, 2)).unwrap();
     for (key_byte, expected_version) in [(Some(2), 6), (None, 0), (Some(1), 6), (Some(3), 0)] {
         let publisher = key_byte.map(|byte| create_key_pair(byte).signing_key());
-        store.set_publisher(&NetworkFile { publisher, ..create_network() }, directory.path());
+        store.set_publisher(&NetworkFile { publisher, ..create_network() }, node.data_directory());
         assert_eq!(store.get_version(), expected_version);
     }
     assert_refusal(

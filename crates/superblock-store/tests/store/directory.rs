@@ -3,7 +3,7 @@
 use std::fs;
 
 use superblock_chain::{ChainView, Consensus, Parameters};
-use superblock_store::{Store, StoreError, StoreView, share_history};
+use superblock_store::{DirectoryLock, Store, StoreError, StoreView, share_history};
 
 use crate::model::{create_directory, list_segments, open_store};
 
@@ -16,6 +16,45 @@ fn directory_in_use_is_refused_but_readable() {
     model.assert_matches(&StoreView::open(&directory).unwrap());
     drop(store);
     model.assert_matches(&open_store(&directory).unwrap().view());
+}
+
+#[test]
+fn directory_refuses_every_change_once_its_lock_is_dropped_or_lost() {
+    for fault in ["drop", "remove", "replace"] {
+        let parent = tempfile::tempdir().unwrap();
+        let path = parent.path().join("data");
+        let lock = DirectoryLock::acquire(&path).unwrap();
+        let directory = lock.to_directory();
+        directory.recreate_file("file", 0o600).unwrap();
+        match fault {
+            "drop" => drop(lock),
+            "remove" => fs::remove_file(path.join("chain.lock")).unwrap(),
+            _ => fs::rename(&path, parent.path().join("hidden")).unwrap(),
+        }
+        let _owner = DirectoryLock::acquire(&path).unwrap();
+        fs::write(path.join("file"), "owner").unwrap();
+        fs::create_dir(path.join("subdirectory")).unwrap();
+        let results = [
+            directory.recreate_file("file", 0o600).map(drop),
+            directory.rename_file("file", "other"),
+            directory.remove_file("file"),
+            directory.remove_subdirectory("subdirectory"),
+        ];
+        assert!(results.iter().all(Result::is_err), "{fault}: {results:?}");
+        assert_eq!(fs::read(path.join("file")).unwrap(), b"owner");
+        assert!(path.join("subdirectory").exists());
+    }
+}
+
+/// The next owner may have read the log already, and replaces it without the new commit.
+#[test]
+fn store_without_its_lock_acknowledges_nothing_although_its_log_is_intact() {
+    let (directory, model) = create_directory();
+    let store = open_store(&directory).unwrap();
+    fs::remove_file(directory.path().join("chain.lock")).unwrap();
+    let error = model.mine_blocks(1, 1).commit_to(&store).unwrap_err();
+    assert!(error.to_string().contains("another process may be using the directory"), "{error}");
+    model.assert_matches(&StoreView::open(&directory).unwrap());
 }
 
 #[test]

@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use superblock_net::{FileAccess, StoredFile, read_text_file, write_atomically};
-use superblock_node::{NodeHandle, Problem};
+use superblock_net::{FileAccess, StoredFile, read_text_file};
+use superblock_node::{NodeHandle, Problem, replace_data_file};
+use superblock_store::DataDirectory;
 use superblock_wire::{KeyPair, PublicKey};
 
 pub const DEFAULT_KEY_FILE_NAME: &str = "node.key";
@@ -21,7 +22,7 @@ pub struct Identity {
     pub key_pair: KeyPair,
     /// Where a generated key must be saved.
     new_key_path: Option<PathBuf>,
-    identity_path: PathBuf,
+    directory: DataDirectory,
     /// The contents of [`KEY_PATH_FILE_NAME`].
     key_path_line: String,
     previous_key: Option<PublicKey>,
@@ -31,7 +32,8 @@ pub struct Identity {
 impl Identity {
     /// Loads `key_file`, or else the data directory's key. A missing one is generated, unless the
     /// directory is known to have had a key.
-    pub fn load(key_file: Option<&Path>, data_directory: &Path) -> anyhow::Result<Self> {
+    pub fn load(key_file: Option<&Path>, directory: DataDirectory) -> anyhow::Result<Self> {
+        let data_directory = directory.path();
         let identity_path = data_directory.join(IDENTITY_FILE_NAME);
         let previous_key = identity_path.exists().then(|| read_public_key(&identity_path)).transpose()?;
         let default_path = data_directory.join(DEFAULT_KEY_FILE_NAME);
@@ -51,13 +53,14 @@ impl Identity {
             ),
         };
         let has_chain = data_directory.join(superblock_store::LOG_FILE_NAME).exists();
-        Ok(Self { key_pair, new_key_path, identity_path, key_path_line, previous_key, has_chain })
+        Ok(Self { key_pair, new_key_path, directory, key_path_line, previous_key, has_chain })
     }
 
-    /// Writes the files once `node` has durably created and locked its data directory.
+    /// Writes the files once `node` has opened the chain in the data directory.
     pub fn save(&self, node: &NodeHandle) -> anyhow::Result<()> {
         let key = self.key_pair.public_key();
         if let Some(path) = &self.new_key_path {
+            self.directory.check_lock().with_context(|| format!("cannot write {}", path.display()))?;
             self.key_pair.save(path)?;
             tracing::warn!(%key, ?path, "created a new key: back it up");
             if self.has_chain {
@@ -70,12 +73,12 @@ impl Identity {
             let message = format!("the node's key changed from {previous_key} to {key}");
             node.problems().report_problem(Problem::IdentityChanged, message);
         }
-        let key_path_file = self.identity_path.with_file_name(KEY_PATH_FILE_NAME);
-        for (path, line) in
-            [(&self.identity_path, &format!("{key}\n")), (&key_path_file, &self.key_path_line)]
+        for (name, line) in
+            [(IDENTITY_FILE_NAME, &format!("{key}\n")), (KEY_PATH_FILE_NAME, &self.key_path_line)]
         {
-            if !fs::read(path).is_ok_and(|bytes| bytes == line.as_bytes()) {
-                write_atomically(path, line.as_bytes(), FileAccess::Public)
+            let path = self.directory.path().join(name);
+            if !fs::read(&path).is_ok_and(|bytes| bytes == line.as_bytes()) {
+                replace_data_file(&self.directory, name, line.as_bytes(), FileAccess::Public)
                     .with_context(|| format!("cannot write {}", path.display()))?;
             }
         }

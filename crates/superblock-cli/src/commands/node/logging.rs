@@ -10,8 +10,10 @@ use std::{
 };
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use superblock_node::{NodeEvent, NodeHandle, Problem};
+use superblock_store::DataDirectory;
 use tracing::Level;
 use tracing_subscriber::{EnvFilter, Layer, Registry, filter::Targets, prelude::*, reload};
 
@@ -42,7 +44,8 @@ pub enum LogLevel {
 /// A file that gets each event before the node acts on it.
 #[derive(Default)]
 struct EventLog {
-    file: OnceLock<File>,
+    /// The file, and the directory whose lock permits a write to it.
+    file: Mutex<Option<(File, DataDirectory)>>,
     failure: OnceLock<io::Error>,
     node: OnceLock<NodeHandle>,
 }
@@ -50,8 +53,8 @@ struct EventLog {
 impl Write for &EventLog {
     /// Nothing follows a failed write, so the file has no gap.
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        if let (Some(mut file), None) = (self.file.get(), self.failure.get())
-            && let Err(error) = file.write_all(line)
+        if let (Some((file, directory)), None) = (&mut *self.file.lock(), self.failure.get())
+            && let Err(error) = directory.check_lock().and_then(|()| file.write_all(line))
         {
             self.failure.get_or_init(|| error);
             self.node.get().inspect(|node| node.stop_publication());
@@ -91,13 +94,8 @@ impl NodeLogging {
         let queue = LogQueue::start(File::from(io::stderr().as_fd().try_clone_to_owned()?))?;
         let (filter_layer, filter) = reload::Layer::new(read_log_filter());
         let event_log = Arc::new(EventLog::default());
-        let is_open = {
-            let event_log = event_log.clone();
-            tracing_subscriber::filter::dynamic_filter_fn(move |_, _| event_log.file.get().is_some())
-        };
         let event_layer = Output { is_json: true }
             .build_log_layer(event_log.clone())
-            .with_filter(is_open)
             .with_filter(Targets::new().with_target(NodeEvent::LOG_TARGET, Level::INFO));
         tracing_subscriber::registry()
             .with(output.build_log_layer(queue.clone()).with_filter(filter_layer))
@@ -118,13 +116,20 @@ impl NodeLogging {
             .reload(level.map_or_else(read_log_filter, |level| EnvFilter::new(format!("{level:?}"))))?)
     }
 
-    pub fn open_event_log(&self, path: &Path) -> anyhow::Result<()> {
+    /// Appends all later events to the file that `path` names now, while `directory` is locked. After an error they go to
+    /// the previous file.
+    pub fn open_event_log(&self, path: &Path, directory: &DataDirectory) -> anyhow::Result<()> {
         check_output_path("--event-log", path)?;
-        let file = File::options().create(true).append(true).open(path);
-        let file = file.and_then(|file| end_last_line(&file, path).map(|()| file));
-        let file = file.with_context(|| format!("cannot open the event log {}", path.display()))?;
-        self.event_log.file.get_or_init(|| file);
-        Ok(())
+        let open_file = || {
+            directory.check_lock()?;
+            let file = File::options().create(true).append(true).open(path)?;
+            // The previous file can be the same one, whose last line must not be half written.
+            let mut current_file = self.event_log.file.lock();
+            end_last_line(&file, path)?;
+            *current_file = Some((file, directory.clone()));
+            io::Result::Ok(())
+        };
+        open_file().with_context(|| format!("cannot open the event log {}", path.display()))
     }
 
     /// Keeps `node` from serving a tip whose event could not be appended. Fails if that has happened already.

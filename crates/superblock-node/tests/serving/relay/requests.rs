@@ -41,7 +41,8 @@ async fn a_signed_list_replaces_the_configured_peers_unless_its_version_is_too_l
     let network =
         NetworkFile { publisher: Some(publisher.signing_key()), ..NetworkFile::new(relay.consensus.clone()) };
     let list = PeerList::new(5, vec![peers[1].clone()]).sign(network.genesis_hash(), &publisher).unwrap();
-    relay.node.peer_list().set_publisher(&network, relay.data_directory.path());
+    let lock = superblock_store::DirectoryLock::acquire(&relay.data_directory.path().join("list")).unwrap();
+    relay.node.peer_list().set_publisher(&network, &lock.to_directory());
     relay.node.peer_list().adopt_list(list.to_toml()).unwrap();
     wait_until(async || fetch_presence(&relay, &peers).await == [false, true, false]).await;
 

@@ -1,0 +1,122 @@
+//! The format of `pool.transactions` and of the overflow files.
+//!
+//! A file holds [`MAGIC`], its network's genesis hash, the transactions' Merkle root as a checksum, and the transactions.
+//! Unused reserved space may follow. Releases before 0.5 wrote only the root and the transactions.
+
+use std::{
+    error::Error,
+    fs::File,
+    io::{self, Read},
+    path::PathBuf,
+};
+
+use superblock_chain::{Hash, Transaction, payload};
+use superblock_net::{FileAccess, read_bounded_file};
+use superblock_store::DataDirectory;
+use superblock_wire::{FileError, decode, encode};
+
+use super::source::TOTAL_BYTE_LIMIT;
+use crate::replace_data_file;
+
+const MAGIC: &[u8; 16] = b"superblock pool\x01";
+const HEADER_LENGTH: usize = MAGIC.len() + size_of::<Hash>();
+/// Above the reservation of the largest pool, which is a restored one that was filled again.
+const MAXIMUM_FILE_LENGTH: usize = 2 * TOTAL_BYTE_LIMIT;
+
+/// The contents of one file.
+#[derive(Default)]
+pub(super) struct SavedTransactions {
+    /// `None` in a file of a release before 0.5, which counts as the network of the chain beside it.
+    pub genesis_hash: Option<Hash>,
+    pub transactions: Vec<Transaction>,
+}
+
+/// The data directory of the pool of one network.
+#[derive(Clone)]
+pub(super) struct PoolDirectory {
+    pub directory: DataDirectory,
+    pub genesis_hash: Hash,
+}
+
+impl PoolDirectory {
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    pub fn encode_file(&self, transactions: &[Transaction]) -> Vec<u8> {
+        encode(&(MAGIC, self.genesis_hash, payload::compute_root(transactions), transactions))
+    }
+
+    pub fn write_file(&self, name: &str, transactions: &[Transaction]) -> Result<(), FileError> {
+        replace_data_file(&self.directory, name, &self.encode_file(transactions), FileAccess::Private)
+            .map_err(|cause| FileError::Write { path: self.get_path(name), cause })
+    }
+
+    /// Returns the network in the header of the file `name`.
+    pub fn read_genesis_hash(&self, name: &str) -> io::Result<Option<Hash>> {
+        let mut header = Vec::new();
+        File::open(self.get_path(name))?.take(HEADER_LENGTH as u64).read_to_end(&mut header)?;
+        Ok(header.strip_prefix(MAGIC).and_then(|bytes| decode(bytes).ok()))
+    }
+
+    /// Returns whether `genesis_hash`, from the file `name`, is another network's, and logs that.
+    pub fn is_other_network(&self, name: &str, genesis_hash: Option<Hash>) -> bool {
+        let Some(genesis_hash) = genesis_hash.filter(|hash| *hash != self.genesis_hash) else { return false };
+        tracing::warn!(path = ?self.get_path(name), %genesis_hash, "ignored the transactions of another network");
+        true
+    }
+
+    /// Returns the contents of the file `name`, which are empty if it is missing. It adds the network to a file of
+    /// an earlier release.
+    pub fn load_file(&self, name: &str) -> Result<SavedTransactions, FileError> {
+        let read_result = read_bounded_file(&self.get_path(name), MAXIMUM_FILE_LENGTH);
+        let saved = self.decode_or_rename_file(name, read_result)?;
+        if saved.genesis_hash.is_none()
+            && !saved.transactions.is_empty()
+            && let Err(error) = self.write_file(name, &saved.transactions)
+        {
+            tracing::warn!(%error, "a file of queued transactions does not name its network yet");
+        }
+        Ok(saved)
+    }
+
+    /// A corrupt file is renamed, so that nothing replaces it. After an error, the file is unchanged and may be intact.
+    pub fn decode_or_rename_file(
+        &self,
+        name: &str,
+        read_result: Result<Vec<u8>, FileError>,
+    ) -> Result<SavedTransactions, FileError> {
+        let result = match read_result {
+            Err(FileError::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
+                Ok(SavedTransactions::default())
+            }
+            // Even an I/O error can be transient, so only the contents show that a file is corrupt.
+            Err(FileError::Read { path, cause }) if cause.kind() != io::ErrorKind::FileTooLarge => {
+                return Err(FileError::Read { path, cause });
+            }
+            Err(error) => Err(error.into()),
+            Ok(bytes) => decode_file(&bytes),
+        };
+        Ok(result.unwrap_or_else(|error| {
+            let new_name = format!("{}.corrupt", name.rsplit_once('.').map_or(name, |(stem, _)| stem));
+            let is_renamed = self.directory.rename_file(name, &new_name).is_ok();
+            let new_path = self.get_path(&new_name);
+            tracing::error!(%error, ?new_path, is_renamed, "cannot restore the queued transactions");
+            SavedTransactions::default()
+        }))
+    }
+}
+
+fn decode_file(bytes: &[u8]) -> Result<SavedTransactions, Box<dyn Error>> {
+    let (genesis_hash, (expected_root, transactions)): (_, (Hash, Vec<Transaction>)) =
+        match bytes.strip_prefix(MAGIC) {
+            Some(bytes) => postcard::from_bytes(bytes).map(|(hash, body)| (Some(hash), body))?,
+            None => (None, decode(bytes)?),
+        };
+    let root = payload::compute_root(&transactions);
+    if root != expected_root {
+        return Err(format!("the transactions have the root {root}, expected {expected_root}").into());
+    }
+    transactions.iter().try_for_each(Transaction::check_size)?;
+    Ok(SavedTransactions { genesis_hash, transactions })
+}
