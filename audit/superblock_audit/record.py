@@ -210,7 +210,8 @@ class Recorder:
         body, path, fault = f"send {uuid.uuid4()}", state_path.with_suffix(".transaction"), random.choice(SEND_FAULTS)
         path.write_bytes(encode_payment(body, SEND_BYTES))
         relays = [Relay(node["peer"], fault) for node in self._settings.nodes]
-        fields, result = self._run_command(["send", f"--file={path}", "--timeout=6s"], state_path, relays, 0.2)
+        arguments = ["send", f"--file={path}", "--first-attempt", "--timeout=6s"]
+        fields, result = self._run_command(arguments, state_path, relays, 0.2)
         self._write_record("send", body=body, result=result, **fields)
 
     def _call_client(self, state_path: Path, relays: list[Relay], kind: str, origin: str) -> None:

@@ -6,6 +6,7 @@
 pub mod peers;
 pub mod query;
 mod requests;
+pub mod state;
 pub mod sync;
 
 pub use requests::{Action, Allowance, ConnectionId, Input, StateMachine, Traffic, TrafficBudget};

@@ -3,6 +3,7 @@
 use std::{io, path::PathBuf};
 
 use superblock_chain::{Hash, ValidationError};
+use superblock_client_core::state::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT};
 use superblock_wire::FileError;
 
 /// A mistake in the setup or in an argument. What peers do never causes one: that is an undecided sync.
@@ -39,4 +40,10 @@ pub enum ClientError {
         path.display()
     )]
     StateNetwork { path: PathBuf, genesis_hash: Hash, expected_genesis_hash: Hash },
+}
+
+impl From<CapacityError> for ClientError {
+    fn from(_: CapacityError) -> Self {
+        Self::TooManySends { maximum_count: MAXIMUM_SEND_COUNT, maximum_byte_count: MAXIMUM_SEND_BYTES }
+    }
 }

@@ -26,7 +26,9 @@ mod process_local;
 mod report;
 mod state;
 
-pub use client::{Client, ClientOptions, Follower, ProgressListener, Watchlist, compute_transaction_id};
+pub use client::{
+    Client, ClientOptions, Follower, ProgressListener, SendOptions, Watchlist, compute_transaction_id,
+};
 pub use environment::{Clock, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock};
 pub use error::ClientError;
 pub use io::{DatagramSocket, NetworkFailure, dial_tcp};
@@ -35,7 +37,7 @@ pub use process_local::ProcessLocal;
 pub use report::{
     BlockCheck, BlockId, BlockStatus, BlocksReport, Carrier, Confirmation, FollowUpdate, Payment,
     PaymentEvent, PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport, PeerSummary, Phase,
-    Progress, Refusal, Reorg, SendReport, SendStatus, SentPayment, SyncReport, VerifiedTip,
+    Progress, Refusal, Reorg, SendReport, SendStatus, SentPayment, StoredTip, SyncReport, VerifiedTip,
 };
 #[doc(hidden)]
 pub use state::import_chain;

@@ -5,18 +5,16 @@ Usage: pay.py NETWORK_FILE STATE_FILE [TRANSACTION]
 
 import sys
 
-from superblock import Follower, SendStatus, WalletClient
+from superblock import Follower, WalletClient
 
 network_path, state_path, *new_transactions = sys.argv[1:]
 client = WalletClient(network_path, state_path)
 
 # The library stores a transaction before it leaves, and resends it after a loss, a restart or a reorg.
 for transaction in map(str.encode, new_transactions):
-    sent = client.send(transaction)
-    if sent.status == SendStatus.NOT_SENT:
-        sys.exit("not sent: the transaction did not leave this device")
-    if sent.save_error:
-        sys.exit(f"not stored, so repeat the same transaction: {sent.save_error}")
+    # An earlier run may have sent these bytes, so this is no `is_first_attempt`.
+    if cause := client.send(transaction).save_error:
+        sys.exit(f"not stored, so repeat the same transaction: {cause}")
 
 follower = Follower(client, interval_ms=1000)
 while any((send.confirmation_count or 0) < 6 for send in client.list_sends()):

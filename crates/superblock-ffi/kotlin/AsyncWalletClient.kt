@@ -23,29 +23,24 @@ class AsyncWalletClient(
     /** See [WalletClient.sync]. */
     suspend fun sync(timeoutMs: UInt = DEFAULT_TIMEOUT_MS): SyncResult = runCall(client::restoreResult) { client.sync(timeoutMs, it) }
 
+    /** See [WalletClient.getStoredTip]. */
+    suspend fun getStoredTip(): StoredTip? = runCall { client.getStoredTip() }
+
     /** See [WalletClient.send]. */
     suspend fun send(
         transaction: ByteArray,
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
-    ): SendResult = runCall({ restoreSend(transaction, timeoutMs, it) }) { client.send(transaction, timeoutMs, it) }
-
-    private fun restoreSend(
-        transaction: ByteArray,
-        timeoutMs: UInt,
-        result: SendResult,
-    ) {
-        result.stateRecovery?.let(client::restoreStateRecovery)
-        // A cancelled send must stay stored, also if the call had just discarded it.
-        if (result.status == SendStatus.NOT_SENT) {
-            client.restoreSend(transaction, timeoutMs)
-        }
-    }
+        isFirstAttempt: Boolean = false,
+    ): SendResult = runCall({ client.restoreSend(transaction, it) }) { client.send(transaction, timeoutMs, it, isFirstAttempt) }
 
     /** See [WalletClient.listSends]. */
     suspend fun listSends(): List<SentPayment> = runCall { client.listSends() }
 
     /** See [WalletClient.withdrawSend]. */
     suspend fun withdrawSend(transactionId: String): SentPayment? = runCall { client.withdrawSend(transactionId) }
+
+    /** See [WalletClient.resumeSend]. */
+    suspend fun resumeSend(transaction: ByteArray): SentPayment = runCall { client.resumeSend(transaction) }
 
     /** See [WalletClient.confirm]. */
     suspend fun confirm(
@@ -87,7 +82,6 @@ private suspend fun <T> runCall(
         return Cancellation().use { cancellation ->
             coroutineScope {
                 suspendCancellableCoroutine<Result<T>> { continuation ->
-                    // On every dispatcher, this runs within `Job.cancel`, and so before a withdrawal that follows it.
                     // It throws if another thread has meanwhile ended the call and closed `cancellation`.
                     continuation.invokeOnCancellation { runCatching { cancellation.cancel() } }
                     launch(Dispatchers.IO, CoroutineStart.ATOMIC) {

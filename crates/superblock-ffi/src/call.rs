@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::error::WalletError;
@@ -10,8 +11,6 @@ use crate::error::WalletError;
 #[derive(Default, uniffi::Object)]
 pub struct Cancellation {
     token: CancellationToken,
-    /// Cancelled by `preserve_withdrawal`.
-    withdrawal_token: CancellationToken,
 }
 
 #[uniffi::export]
@@ -29,26 +28,23 @@ impl Cancellation {
 
     /// Returns a cancellation that is requested with this one, and can also be requested alone.
     pub fn create_child(&self) -> Self {
-        Self { token: self.token.child_token(), withdrawal_token: self.withdrawal_token.child_token() }
+        Self { token: self.token.child_token() }
     }
-
-    /// For wrappers. A `send` that uses this object or a child then undoes no withdrawal, but is not cancelled.
-    pub fn preserve_withdrawal(&self) {
-        self.withdrawal_token.cancel();
-    }
-}
-
-pub(crate) fn is_cancelled(cancellation: Option<&Cancellation>) -> bool {
-    cancellation.is_some_and(|cancellation| cancellation.token.is_cancelled())
-}
-
-pub(crate) fn is_withdrawal_preserved(cancellation: Option<&Cancellation>) -> bool {
-    is_cancelled(cancellation)
-        || cancellation.is_some_and(|cancellation| cancellation.withdrawal_token.is_cancelled())
 }
 
 pub(crate) fn convert_milliseconds(milliseconds: u32) -> Duration {
     Duration::from_millis(milliseconds.into())
+}
+
+/// It needs a few file descriptors.
+pub(crate) fn create_network_runtime() -> Result<Runtime, WalletError> {
+    let runtime = Builder::new_current_thread().enable_io().enable_time().build();
+    runtime.map_err(|cause| WalletError::System(format!("cannot create the I/O runtime: {cause}")))
+}
+
+/// For a call that uses only the state.
+pub(crate) fn create_offline_runtime() -> Runtime {
+    Builder::new_current_thread().enable_time().build().expect("only the I/O driver can fail to start")
 }
 
 /// Does not start `call` if `cancellation` is already requested.
@@ -56,20 +52,18 @@ pub(crate) fn run_call<T: Into<R>, R>(
     cancellation: Option<Arc<Cancellation>>,
     call: impl Future<Output = Result<T, superblock_client::ClientError>>,
 ) -> Result<R, WalletError> {
-    if is_cancelled(cancellation.as_deref()) {
+    if cancellation.as_ref().is_some_and(|cancellation| cancellation.token.is_cancelled()) {
         return Err(WalletError::Cancelled);
     }
-    run_started_call(cancellation, call)
+    run_started_call(create_network_runtime()?, cancellation, call)
 }
 
-/// Polls `call` at least once. Dropping the runtime waits for a state write in progress, so no lock outlives the call.
+/// Polls `call` at least once. Dropping `runtime` waits for a state write in progress, so no thread outlives the call.
 pub(crate) fn run_started_call<T: Into<R>, R>(
+    runtime: Runtime,
     cancellation: Option<Arc<Cancellation>>,
     call: impl Future<Output = Result<T, superblock_client::ClientError>>,
 ) -> Result<R, WalletError> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().enable_time().build();
-    let runtime =
-        runtime.map_err(|cause| WalletError::System(format!("cannot create the I/O runtime: {cause}")))?;
     let (cancellation, call) = (cancellation.unwrap_or_default(), Box::pin(call));
     runtime.block_on(async {
         tokio::select! {

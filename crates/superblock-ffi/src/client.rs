@@ -2,15 +2,18 @@
 
 use std::{path::Path, sync::Arc};
 
-use superblock_client::{Client, ClientOptions, Environment, SyncOptions};
+use superblock_client::{Client, ClientOptions, Environment, SendOptions, SendStatus, SyncOptions};
 
 use crate::{
-    call::{Cancellation, convert_milliseconds, is_withdrawal_preserved, run_call, run_started_call},
+    call::{
+        Cancellation, convert_milliseconds, create_network_runtime, create_offline_runtime, run_call,
+        run_started_call,
+    },
     common_types::{BlockId, convert_all},
     error::{ListenerError, WalletError, parse_argument, parse_arguments},
     listener_gate::GatedListener,
     payments::{BlocksResult, PaymentResult, PaymentsResult},
-    results::{SyncProgress, SyncResult},
+    results::{StoredTip, SyncProgress, SyncResult},
     sends::{SendResult, SentPayment},
 };
 
@@ -136,33 +139,29 @@ impl WalletClient {
         run_call(cancellation, self.0.sync(convert_milliseconds(timeout_ms)))
     }
 
-    /// Stores `transaction` and sends it to several peers. Unless its status is "not sent", later calls resend
-    /// it until it is confirmed or withdrawn, also if the call is cancelled. Sending the same bytes again is safe. A
-    /// call that is cancelled before its first write undoes no withdrawal.
-    #[uniffi::method(default(timeout_ms = 45000, cancellation = None))]
+    /// Returns the last verified tip with its age, without using the network. Fails while the state file is corrupt.
+    pub fn get_stored_tip(&self) -> Result<Option<StoredTip>, WalletError> {
+        Ok(self.0.get_stored_tip()?.map(Into::into))
+    }
+
+    /// Stores `transaction` and sends it to several peers, unless it is withdrawn. Later calls resend it until it is
+    /// confirmed or withdrawn, also if the call is cancelled. Sending the same bytes again is safe.
+    ///
+    /// `is_first_attempt` states that these bytes were never sent. Only then can the status be "not sent", and only
+    /// then is a failure to store them an error.
+    #[uniffi::method(default(timeout_ms = 45000, cancellation = None, is_first_attempt = false))]
     pub fn send(
         &self,
         transaction: Vec<u8>,
         timeout_ms: u32,
         cancellation: Option<Arc<Cancellation>>,
+        is_first_attempt: bool,
     ) -> Result<SendResult, WalletError> {
-        let (timeout, token) = (convert_milliseconds(timeout_ms), cancellation.clone());
-        let call = self
-            .0
-            .send_with_cancellation(&transaction, timeout, move || is_withdrawal_preserved(token.as_deref()));
-        match run_started_call(cancellation, call) {
-            // An error permits another payment.
-            Err(error @ WalletError::System(_)) => {
-                self.describe_unstarted_send(transaction, error.to_string()).ok_or(error)
-            }
-            result => result,
-        }
-    }
-
-    /// For wrappers that cannot call `send` because of `cause`. Returns the result to report, or nothing if
-    /// `transaction` has never left, so that they may report an error.
-    pub fn describe_unstarted_send(&self, transaction: Vec<u8>, cause: String) -> Option<SendResult> {
-        self.0.describe_unstarted_send(&transaction, cause).map(Into::into)
+        // An error would permit another payment. Without file descriptors, the call has the result of a timeout.
+        let (runtime, timeout_ms) = create_network_runtime()
+            .map_or_else(|_| (create_offline_runtime(), 0), |runtime| (runtime, timeout_ms));
+        let (timeout, options) = (convert_milliseconds(timeout_ms), SendOptions { is_first_attempt });
+        run_started_call(runtime, cancellation, self.0.send_with_options(&transaction, timeout, options))
     }
 
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.
@@ -171,11 +170,16 @@ impl WalletClient {
         Ok(convert_all(self.0.list_sends()?))
     }
 
-    /// Stops resending and checking a transaction, and returns its last state if it was stored. A peer that
-    /// has it can still mine it.
+    /// Stops resending and checking a transaction, and returns its last state if it was stored. No `send` undoes
+    /// this. A peer that has the transaction can still mine it.
     pub fn withdraw_send(&self, transaction_id: String) -> Result<Option<SentPayment>, WalletError> {
         let id = parse_argument("transaction_id", &transaction_id)?;
-        run_call(None, async { Ok(self.0.withdraw_send(id).await?.map(SentPayment::from)) })
+        Ok(create_offline_runtime().block_on(self.0.withdraw_send(id))?.map(Into::into))
+    }
+
+    /// Stores `transaction` although it is withdrawn, without using the network. The next `send` or sync transmits it.
+    pub fn resume_send(&self, transaction: Vec<u8>) -> Result<SentPayment, WalletError> {
+        Ok(create_offline_runtime().block_on(self.0.resume_send(&transaction))?.into())
     }
 
     /// Syncs, then asks the peers for a proof of the transaction with the hexadecimal `transaction_id`.
@@ -239,14 +243,14 @@ impl WalletClient {
         result.restore_notices(&self.0).map(drop)
     }
 
-    /// Like `restore_result`, for the `state_recovery` of a send.
-    pub fn restore_state_recovery(&self, state_recovery: String) {
-        self.0.restore_state_recovery(state_recovery);
-    }
-
-    /// Like `restore_result`, for a "not sent": stores `transaction` again, unless it has been withdrawn.
-    pub fn restore_send(&self, transaction: Vec<u8>, timeout_ms: u32) -> Result<(), WalletError> {
-        Ok(self.0.restore_discarded_send(&transaction, convert_milliseconds(timeout_ms))?)
+    /// Like `restore_result`, for the `result` of sending `transaction`. After "not sent", it stores the transaction.
+    pub fn restore_send(&self, transaction: Vec<u8>, result: SendResult) -> Result<(), WalletError> {
+        let mut state_recovery = result.state_recovery;
+        if result.status == SendStatus::NotSent {
+            state_recovery = state_recovery.or(self.send(transaction, 0, None, false)?.state_recovery);
+        }
+        self.0.restore_notices(None, &[], state_recovery);
+        Ok(())
     }
 
     /// Restarts a running call on new connections. Call it when the device changes its network.

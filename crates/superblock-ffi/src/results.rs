@@ -27,10 +27,32 @@ pub struct VerifiedTip {
     tip_timestamp: u64,
     /// The block k deep, or a deeper one after a steep fall of the difficulty.
     stable_tip: Block,
-    /// The tip that this client returned last, or else the one that was stored when it opened.
+    /// The tip that this client returned last, or else the last that a result had shown when it opened. After a
+    /// reorg, it is the orphaned tip.
     previous_tip: Option<Block>,
     /// Set if the chain no longer contains `previous_tip`.
     reorg: Option<Reorg>,
+}
+
+/// The last verified tip, as the state has it. The network may since have replaced it.
+#[derive(uniffi::Record)]
+pub struct StoredTip {
+    /// The newest block.
+    tip: Block,
+    /// The Unix time that the miner of `tip` stated.
+    tip_timestamp: u64,
+    /// The time since `tip_timestamp` by this device's clock, or 0 if that is in the future.
+    age_ms: u64,
+}
+
+impl From<superblock_client::StoredTip> for StoredTip {
+    fn from(stored: superblock_client::StoredTip) -> Self {
+        Self {
+            tip: stored.tip.into(),
+            tip_timestamp: stored.tip_timestamp,
+            age_ms: convert_delay(stored.age),
+        }
+    }
 }
 
 /// Why the client cannot decide.
@@ -127,10 +149,7 @@ impl SyncResult {
             }),
             None => None,
         };
-        client.restore_notices(reorg, &send_ids);
-        if let Some(state_recovery) = self.state_recovery {
-            client.restore_state_recovery(state_recovery);
-        }
+        client.restore_notices(reorg, &send_ids, self.state_recovery);
         Ok(send_ids)
     }
 }

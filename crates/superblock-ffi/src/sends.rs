@@ -18,7 +18,7 @@ pub struct Refusal {
 /// What the wallet knows about a transaction that the app gave to `send`.
 #[uniffi::remote(Enum)]
 pub enum SendStatus {
-    /// It never left the device, and the wallet has discarded it. Only this status rules out that it is mined.
+    /// A first attempt that did not leave the device, and is not stored. Only this status rules out that it is mined.
     NotSent,
     /// It may have left the device, but no peer says that it has it. Or its block has not been checked since a reorg.
     Unknown,
@@ -78,17 +78,20 @@ pub struct SendResult {
     /// The duration of the call inside the library.
     elapsed_ms: f64,
     /// The transaction's status after this attempt and all stored ones.
-    status: SendStatus,
-    /// If no peer accepted it, the randomized time to wait before the next call.
+    pub(crate) status: SendStatus,
+    /// If no peer accepted it and it is not withdrawn, the randomized time to wait before the next call.
     #[uniffi(default = None)]
     retry_after_ms: Option<u64>,
     /// Set, with the cause, if the state file was corrupt and has been replaced.
     #[uniffi(default = None)]
-    state_recovery: Option<String>,
+    pub(crate) state_recovery: Option<String>,
     /// Set if the state could not be written. `status` is valid, but the transaction may be unsent and unstored,
     /// so send the same bytes again.
     #[uniffi(default = None)]
     save_error: Option<String>,
+    /// Whether it is withdrawn. It is then not stored, and is not transmitted until `resume_send`.
+    #[uniffi(default = false)]
+    is_withdrawn: bool,
 }
 
 impl From<SendReport> for SendResult {
@@ -110,6 +113,7 @@ impl From<SendReport> for SendResult {
             retry_after_ms: report.retry_after.map(convert_delay),
             state_recovery: report.state_recovery,
             save_error: report.save_error,
+            is_withdrawn: report.is_withdrawn,
         }
     }
 }

@@ -17,9 +17,18 @@ public struct AsyncWalletClient: Sendable {
     try await runCall { try client.sync(timeoutMs: timeoutMs, cancellation: $0) }
   }
 
+  /// See `WalletClient.getStoredTip`.
+  public func getStoredTip() async throws -> StoredTip? {
+    try await runCall { _ in try client.getStoredTip() }
+  }
+
   /// See `WalletClient.send`.
-  public func send(transaction: Data, timeoutMs: UInt32 = defaultTimeoutMs) async throws -> SendResult {
-    try await runCall { try client.send(transaction: transaction, timeoutMs: timeoutMs, cancellation: $0) }
+  public func send(
+    transaction: Data, timeoutMs: UInt32 = defaultTimeoutMs, isFirstAttempt: Bool = false
+  ) async throws -> SendResult {
+    try await runCall {
+      try client.send(transaction: transaction, timeoutMs: timeoutMs, cancellation: $0, isFirstAttempt: isFirstAttempt)
+    }
   }
 
   /// See `WalletClient.listSends`.
@@ -30,6 +39,11 @@ public struct AsyncWalletClient: Sendable {
   /// See `WalletClient.withdrawSend`.
   public func withdrawSend(transactionId: String) async throws -> SentPayment? {
     try await runCall { _ in try client.withdrawSend(transactionId: transactionId) }
+  }
+
+  /// See `WalletClient.resumeSend`.
+  public func resumeSend(transaction: Data) async throws -> SentPayment {
+    try await runCall { _ in try client.resumeSend(transaction: transaction) }
   }
 
   /// See `WalletClient.confirm`.

@@ -68,7 +68,10 @@ private suspend fun checkCalls(wallet: AsyncWalletClient) {
     checkEqual(listOf(sent.id to SendStatus.CONFIRMED), update.sync.sends.map { it.id to it.status })
     checkEqual(listOf("agreed"), update.sync.peers.map { it.outcome })
     checkEqual(block, wallet.withdrawSend(sent.id)?.block)
-    check(wallet.listSends().isEmpty())
+    check(wallet.send(transaction).isWithdrawn && wallet.listSends().isEmpty())
+    checkEqual(listOf(wallet.resumeSend(transaction)), wallet.listSends())
+    wallet.withdrawSend(sent.id)
+    checkEqual(wallet.sync().verified?.tip, checkNotNull(wallet.getStoredTip()).tip)
 }
 
 /** Cancels [call] after the library has returned, and before its coroutine resumes. */
@@ -128,13 +131,14 @@ private suspend fun checkRestoredState(
     statePath: String,
 ) {
     WalletClient(networkPath, statePath).use { client ->
-        checkEqual(SendStatus.NOT_SENT, client.send(byteArrayOf(2), timeoutMs = 0u).status)
+        checkEqual(SendStatus.NOT_SENT, AsyncWalletClient(client).send(byteArrayOf(2), timeoutMs = 0u, isFirstAttempt = true).status)
+        client.sync()
         val olderState = File(statePath).readBytes()
         checkEqual(SendStatus.PENDING, client.send(byteArrayOf(2)).status)
         File(statePath).writeBytes(olderState)
     }
     val result = WalletClient(networkPath, statePath).use { AsyncWalletClient(it).send(byteArrayOf(2), timeoutMs = 0u) }
-    check(result.status == SendStatus.UNKNOWN && result.stateRecovery != null) { "$result" }
+    checkEqual(SendStatus.UNKNOWN, result.status)
 }
 
 /** Like Android's `Dispatchers.Main.immediate`, `Dispatchers.Unconfined` defers the coroutines that its own resume. */
@@ -181,7 +185,10 @@ fun main(arguments: Array<String>) =
             checkEqual(listOf(computeTransactionId(transaction) to SendStatus.UNKNOWN), client.listSends().map { it.id to it.status })
 
             // The blocked thread cannot resume the coroutine, so the cancellation discards its result.
-            val send = launch(start = CoroutineStart.UNDISPATCHED) { AsyncWalletClient(client).send(byteArrayOf(1), timeoutMs = 0u) }
+            val send =
+                launch(start = CoroutineStart.UNDISPATCHED) {
+                    AsyncWalletClient(client).send(byteArrayOf(1), timeoutMs = 0u, isFirstAttempt = true)
+                }
             Thread.sleep(1000)
             send.cancelAndJoin()
             checkEqual(2, client.listSends().size)

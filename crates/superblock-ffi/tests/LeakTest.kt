@@ -60,6 +60,5 @@ fun main(arguments: Array<String>) {
         check(System.nanoTime() < deadline) { "leaked $counts" }
         Thread.sleep(10)
     }
-    check(ProcessBuilder("flock", "--nonblock", "$statePath.lock", "true").start().waitFor() == 0) { "the lock is held" }
     println("no leak in ${overheads.size} cycles; median binding overhead ${overheads[overheads.size / 2]} ms")
 }

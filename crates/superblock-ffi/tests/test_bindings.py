@@ -1,6 +1,5 @@
 """Tests of the blocking calls against a real devnet."""
 
-import fcntl
 import os
 import socket
 import threading
@@ -75,8 +74,7 @@ def test_python_cycles_leak_nothing(devnet: Devnet, state_path: str) -> None:
     while any(count > initial for count, initial in zip(count_resources(), initial_counts, strict=True)):
         assert time.monotonic() < deadline, f"threads and descriptors: {initial_counts}, then {count_resources()}"
         time.sleep(0.01)
-    with Path(f"{state_path}.lock").open() as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    assert os.listdir(Path(state_path).parent) == ["wallet.state"]
 
 
 def test_cancellation_from_another_thread_closes_the_connection(
@@ -179,7 +177,7 @@ def test_results_describe_the_peers_and_the_network(devnet: Devnet, state_path: 
         closed_port.bind(("127.0.0.1", 0))
         options = WalletOptions(socks5_proxy=f"127.0.0.1:{closed_port.getsockname()[1]}")
         client = WalletClient(devnet.network_path, state_path, options)
-        result, sent = client.sync(timeout_ms=3000), client.send(b"pay 5", timeout_ms=3000)
+        result, sent = client.sync(timeout_ms=3000), client.send(b"pay 5", 3000, is_first_attempt=True)
     assert (result.answered_peer_count, sent.accepted_peer_count) == (0, 0)
     assert result.network_failure and result.network_failure.reason == "proxy_unreachable"
     assert sent.network_failure == result.network_failure

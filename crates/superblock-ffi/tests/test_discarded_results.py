@@ -93,8 +93,9 @@ def test_discarded_state_recovery_is_stored_again(devnet: Devnet, state_path: st
 
 @pytest.mark.parametrize("is_async", [False, True])
 @pytest.mark.parametrize("is_follower", [False, True])
+@pytest.mark.parametrize("is_reopened", [False, True])
 def test_discarded_reorg_is_merged_with_the_next(
-    tmp_path: Path, state_path: str, is_follower: bool, is_async: bool
+    tmp_path: Path, state_path: str, is_reopened: bool, is_follower: bool, is_async: bool
 ) -> None:
     with start_devnet(tmp_path / "devnet", "--blocks", "2000", "--nodes", "1", "--no-mine") as devnet:
         client = WalletClient(devnet.network_path, state_path)
@@ -105,6 +106,8 @@ def test_discarded_reorg_is_merged_with_the_next(
         else:
             discard_result(client, "sync", is_async)
         reorganize_chain(devnet, 2)
+        if is_reopened:
+            client = WalletClient(devnet.network_path, state_path)
         assert client.sync(0).undecided
         second, third = client.sync().verified, client.sync().verified
         assert first and second and second.reorg and third and not third.reorg
@@ -154,7 +157,7 @@ def test_discarded_send_is_stored_again_unless_it_is_withdrawn(
 ) -> None:
     client = WalletClient(devnet.network_path, state_path)
     cancel_finished_call(
-        lambda: AsyncWalletClient(client).send(b"pay 5", 0),
+        lambda: AsyncWalletClient(client).send(b"pay 5", 0, is_first_attempt=True),
         lambda: is_withdrawn and client.withdraw_send(compute_transaction_id(b"pay 5")),
     )
     assert len(client.list_sends()) == (0 if is_withdrawn else 1)
@@ -195,6 +198,7 @@ def test_cancelled_send_does_not_undo_a_withdrawal_that_precedes_its_write(devne
     with pytest.raises(WalletError.Cancelled):
         client.send(b"pay 5", cancellation=cancellation)
     assert not client.list_sends()
+    client.resume_send(b"pay 5")
     assert client.send(b"pay 5").accepted_peer_count > 0
 
 
@@ -202,9 +206,9 @@ def test_withdrawal_before_a_cancelled_task_resumes_is_kept(devnet: Devnet, stat
     client = WalletClient(devnet.network_path, state_path)
     may_start, has_ended, send_transaction = threading.Event(), threading.Event(), client.send
 
-    def send_when_started(transaction: bytes, timeout_ms: int, cancellation: Cancellation) -> object:
+    def send_when_started(*arguments: Any) -> object:  # noqa: ANN401
         try:
-            return may_start.wait(TIMEOUT_SECONDS) and send_transaction(transaction, timeout_ms, cancellation)
+            return may_start.wait(TIMEOUT_SECONDS) and send_transaction(*arguments)
         finally:
             has_ended.set()
 
@@ -227,9 +231,9 @@ def test_withdrawal_after_the_cancellation_of_a_task_group_is_kept(devnet: Devne
     client = WalletClient(devnet.network_path, state_path)
     may_start, has_ended, send_transaction = threading.Event(), threading.Event(), client.send
 
-    def send_when_started(transaction: bytes, timeout_ms: int, cancellation: Cancellation) -> object:
+    def send_when_started(*arguments: Any) -> object:  # noqa: ANN401
         try:
-            return may_start.wait(TIMEOUT_SECONDS) and send_transaction(transaction, timeout_ms, cancellation)
+            return may_start.wait(TIMEOUT_SECONDS) and send_transaction(*arguments)
         finally:
             has_ended.set()
 
@@ -269,33 +273,32 @@ def send_with_delayed_write(client: WalletClient, before_write: Callable[[], obj
         return asyncio.run(run_send())
 
 
-def test_withdrawal_overrides_an_earlier_send_but_not_a_later_one(devnet: Devnet, state_path: str) -> None:
+def test_withdrawal_overrides_every_send_until_a_resumption(devnet: Devnet, state_path: str) -> None:
     client = WalletClient(devnet.network_path, state_path)
     result = send_with_delayed_write(client, lambda: client.withdraw_send(compute_transaction_id(b"pay 5").upper()))
-    assert (result.status, result.accepted_peer_count) == (SendStatus.UNKNOWN, 0)
-    assert not client.list_sends()
+    assert (result.status, result.accepted_peer_count, result.is_withdrawn) == (SendStatus.UNKNOWN, 0, True)
+    assert client.send(b"pay 5").is_withdrawn and not client.list_sends()
+    asyncio.run(AsyncWalletClient(client).resume_send(b"pay 5"))
     assert asyncio.run(AsyncWalletClient(client).send(b"pay 5")).status == SendStatus.PENDING
     assert len(client.list_sends()) == 1
 
 
-def test_repeat_ignores_the_withdrawals_of_other_transactions_and_clients(devnet: Devnet, state_path: str) -> None:
+def test_send_ignores_the_withdrawals_of_other_transactions_and_clients(devnet: Devnet, state_path: str) -> None:
     client, other_client = (WalletClient(devnet.network_path, state_path + suffix) for suffix in ["", "2"])
     transaction_id = compute_transaction_id(b"pay 5")
-    client.withdraw_send(transaction_id)
     result = send_with_delayed_write(
         client, lambda: (client.withdraw_send("00" * 32), other_client.withdraw_send(transaction_id))
     )
     assert result.status == SendStatus.PENDING and len(client.list_sends()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W44: a cancelled task group still starts its tasks")
 def test_withdrawal_before_a_cancelled_task_group_starts_its_send_is_kept(devnet: Devnet, state_path: str) -> None:
     client = WalletClient(devnet.network_path, state_path)
     has_ended, send_transaction = threading.Event(), client.send
 
-    def send_and_notify(transaction: bytes, timeout_ms: int, cancellation: Cancellation) -> object:
+    def send_and_notify(*arguments: Any) -> object:  # noqa: ANN401
         try:
-            return send_transaction(transaction, timeout_ms, cancellation)
+            return send_transaction(*arguments)
         finally:
             has_ended.set()
 

@@ -183,9 +183,7 @@ def test_payment_reaches_6_confirmations_through_a_reorg(tmp_path: Path, is_kill
         assert (wallet.process or wallet.start(0)).wait(TIMEOUT_SECONDS) == 0
 
 
-def test_payment_that_a_copied_state_cannot_store_fails(devnet: Devnet, state_path: str) -> None:
-    WalletClient(devnet.network_path, f"{state_path}.original").sync()
-    shutil.copy(f"{state_path}.original", state_path)
+def test_payment_that_cannot_be_stored_fails(devnet: Devnet, state_path: str) -> None:
     Path(f"{state_path}.tmp").mkdir()
     command = [sys.executable, str(EXAMPLE_PATH), devnet.network_path, state_path, TRANSACTION]
     result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False)

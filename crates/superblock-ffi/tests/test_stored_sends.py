@@ -8,7 +8,9 @@ import resource
 import signal
 import socket
 import threading
+import time
 from pathlib import Path
+from typing import Any
 from unittest.mock import patch
 
 import pytest
@@ -26,11 +28,12 @@ from superblock import (
 from support import Devnet, format_peer, wait_until
 
 
-def test_send_with_a_requested_cancellation_is_stored(devnet: Devnet, state_path: str) -> None:
+@pytest.mark.parametrize("is_first_attempt", [False, True])
+def test_send_with_a_requested_cancellation_is_stored(devnet: Devnet, state_path: str, is_first_attempt: bool) -> None:
     client, cancellation = WalletClient(devnet.network_path, state_path), Cancellation()
     cancellation.cancel()
     with pytest.raises(WalletError.Cancelled):
-        client.send(b"pay 5", cancellation=cancellation)
+        client.send(b"pay 5", cancellation=cancellation, is_first_attempt=is_first_attempt)
     assert [send.id for send in client.list_sends()] == [compute_transaction_id(b"pay 5")]
 
 
@@ -39,7 +42,7 @@ def test_send_of_a_cancelled_task_is_stored(devnet: Devnet, state_path: str, sil
 
     async def cancel_sends() -> None:
         for index in range(50):
-            task = asyncio.create_task(AsyncWalletClient(client).send(bytes([index])))
+            task = asyncio.create_task(AsyncWalletClient(client).send(bytes([index]), is_first_attempt=index % 2 == 0))
             await asyncio.sleep(0)
             task.cancel()
             with pytest.raises(asyncio.CancelledError):
@@ -49,18 +52,18 @@ def test_send_of_a_cancelled_task_is_stored(devnet: Devnet, state_path: str, sil
     asyncio.run(cancel_sends())
 
 
-def test_send_whose_task_is_cancelled_after_it_was_discarded_is_stored(devnet: Devnet, state_path: str) -> None:
+def test_send_whose_task_is_cancelled_after_not_sent_is_stored(devnet: Devnet, state_path: str) -> None:
     has_returned = threading.Event()
 
     class SignallingClient(WalletClient):
-        def send(self, transaction: bytes, timeout_ms: int = 0, cancellation: Cancellation | None = None) -> SendResult:
-            result = super().send(transaction, timeout_ms, cancellation)
+        def send(self, *arguments: Any) -> SendResult:  # noqa: ANN401
+            result = super().send(*arguments)
             assert result.status == SendStatus.NOT_SENT
             has_returned.set()
             return result
 
     async def cancel_send(client: WalletClient) -> None:
-        task = asyncio.create_task(AsyncWalletClient(client).send(b"pay 5", timeout_ms=0))
+        task = asyncio.create_task(AsyncWalletClient(client).send(b"pay 5", timeout_ms=0, is_first_attempt=True))
         await asyncio.sleep(0)
         wait_until(has_returned.is_set)
         task.cancel()
@@ -71,7 +74,7 @@ def test_send_whose_task_is_cancelled_after_it_was_discarded_is_stored(devnet: D
     asyncio.run(cancel_send(SignallingClient(devnet.network_path, state_path)))
 
 
-def test_send_that_a_signal_interrupts_after_it_was_discarded_is_stored(devnet: Devnet, state_path: str) -> None:
+def test_send_that_a_signal_interrupts_after_not_sent_is_stored(devnet: Devnet, state_path: str) -> None:
     is_interrupted = threading.Event()
 
     def raise_interrupt(*_: object) -> None:
@@ -80,8 +83,8 @@ def test_send_that_a_signal_interrupts_after_it_was_discarded_is_stored(devnet: 
             raise InterruptedError
 
     class SignallingClient(generated.WalletClient):
-        def send(self, transaction: bytes, timeout_ms: int = 0, cancellation: Cancellation | None = None) -> SendResult:
-            result = super().send(transaction, timeout_ms, cancellation)
+        def send(self, *arguments: Any) -> SendResult:  # noqa: ANN401
+            result = super().send(*arguments)
             assert result.status == SendStatus.NOT_SENT
             while not is_interrupted.wait(0.1):
                 signal.pthread_kill(main_thread_id, signal.SIGUSR1)
@@ -94,40 +97,61 @@ def test_send_that_a_signal_interrupts_after_it_was_discarded_is_stored(devnet: 
     old_handler = signal.signal(signal.SIGUSR1, raise_interrupt)
     try:
         with pytest.raises(InterruptedError):
-            client.send(b"pay 5", timeout_ms=0)
+            client.send(b"pay 5", timeout_ms=0, is_first_attempt=True)
     finally:
         signal.signal(signal.SIGUSR1, old_handler)
     assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN]
 
 
-@pytest.mark.parametrize(("error_type", "expected_count"), [(RuntimeError, 0), (KeyboardInterrupt, 1)])
-def test_send_that_cannot_start_is_stored_only_if_it_was_interrupted(
-    devnet: Devnet, state_path: str, error_type: type[BaseException], expected_count: int
-) -> None:
+def test_send_that_is_interrupted_before_it_starts_is_stored(devnet: Devnet, state_path: str) -> None:
     client = WalletClient(devnet.network_path, state_path)
-    with patch.object(threading.Thread, "start", side_effect=error_type), pytest.raises(error_type):
-        client.send(b"pay 7")
-    assert len(client.list_sends()) == expected_count
+    with patch.object(threading.Thread, "start", side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        client.send(b"pay 7", is_first_attempt=True)
+    assert len(client.list_sends()) == 1
 
 
-@pytest.mark.parametrize("is_async", [False, True])
-def test_repeat_that_cannot_start_a_thread_is_unknown(devnet: Devnet, state_path: str, is_async: bool) -> None:
+def test_calls_without_a_thread_block_or_use_only_the_state(devnet: Devnet, state_path: str) -> None:
     client = WalletClient(devnet.network_path, state_path)
-    client.send(b"pay 9")
+
+    async def check_calls(wallet: AsyncWalletClient) -> None:
+        statuses = [(await wallet.send(text.encode(), is_first_attempt=text == "new")).status for text in texts]
+        assert statuses == [SendStatus.PENDING, SendStatus.UNKNOWN, SendStatus.NOT_SENT]
+        assert await wallet.withdraw_send(compute_transaction_id(b"pay 9")) and len(await wallet.list_sends()) == 1
+        with pytest.raises(WalletError.System, match="cannot start a thread"):
+            await wallet.sync()
+
+    texts = ["pay 9", "possible repeat", "new"]
     with patch.object(threading.Thread, "start", side_effect=RuntimeError("can't start new thread")):
-        result = asyncio.run(AsyncWalletClient(client).send(b"pay 9")) if is_async else client.send(b"pay 9")
-    assert result.status == SendStatus.UNKNOWN
-    assert "can't start new thread" in str(result.save_error)
+        assert client.sync().verified and client.send(b"pay 9").status == SendStatus.PENDING
+        asyncio.run(check_calls(AsyncWalletClient(client)))
 
 
-def test_failed_write_is_an_error_only_for_a_new_transaction(devnet: Devnet, state_path: str) -> None:
+def test_only_a_first_attempt_is_not_sent(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    assert (client.send(b"pay 4", 0, is_first_attempt=True).status, client.list_sends()) == (SendStatus.NOT_SENT, [])
+    assert client.send(b"pay 4", is_first_attempt=True).status == SendStatus.PENDING
+    Path(state_path).unlink()
+    assert WalletClient(devnet.network_path, state_path).send(b"pay 4", 0).status == SendStatus.UNKNOWN, "W24"
+
+
+def test_stored_tip_is_the_last_verified_one(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    assert client.get_stored_tip() is None
+    verified, stored = client.sync().verified, asyncio.run(AsyncWalletClient(client).get_stored_tip())
+    assert verified and stored and (stored.tip, stored.tip_timestamp) == (verified.tip, verified.tip_timestamp)
+    assert stored.age_ms <= 1000 * max(0, time.time() - stored.tip_timestamp)
+
+
+def test_failed_write_is_an_error_only_for_a_first_attempt(devnet: Devnet, state_path: str) -> None:
     client = WalletClient(devnet.network_path, state_path)
     assert client.send(b"pay 6").save_error is None
     Path(f"{state_path}.tmp").mkdir()
     result = client.send(b"pay 6")
     assert result.status == SendStatus.PENDING and result.save_error
     with pytest.raises(WalletError.StateFile):
-        client.send(b"pay 7")
+        client.send(b"pay 7", is_first_attempt=True)
+    result = client.send(b"pay 7")
+    assert result.status == SendStatus.UNKNOWN and result.save_error
 
 
 def test_corrupt_state_fails_a_list_until_a_sync_reports_it(devnet: Devnet, state_path: str) -> None:

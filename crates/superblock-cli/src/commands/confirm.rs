@@ -2,7 +2,7 @@
 
 use superblock_client::{Hash, PaymentsReport};
 
-use super::sync::ClientArguments;
+use super::sync::{ClientArguments, restore_unprinted};
 use crate::{
     explanation::SyncResultText,
     output::{ExitStatus, Output},
@@ -32,13 +32,14 @@ struct PaymentsJson<'a> {
     report: &'a PaymentsReport,
 }
 
-#[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (client, timeout) = (arguments.client.open_client()?, arguments.client.timeout);
     let (sync, is_confirmed) = if let [id] = arguments.transactions[..] {
         let report = client.confirm(id, timeout).await?;
         let text = describe_payment(&report.to_payment(), &report.sync);
-        output.print_result(&report, format_args!("{}{text}", SyncResultText(&report.sync)))?;
+        output
+            .print_result(&report, format_args!("{}{text}", SyncResultText(&report.sync)))
+            .inspect_err(|_| restore_unprinted(&client, &report.sync))?;
         (report.sync, report.confirmation.is_some())
     } else {
         let report = client.confirm_many(&arguments.transactions, timeout).await?;
@@ -47,7 +48,9 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
         let json = PaymentsJson { status, byte_count: report.sync.byte_count, report: &report };
         let text: String =
             report.payments.iter().map(|payment| describe_listed_payment(payment, &report.sync)).collect();
-        output.print_result(&json, format_args!("{}{text}", SyncResultText(&report.sync)))?;
+        output
+            .print_result(&json, format_args!("{}{text}", SyncResultText(&report.sync)))
+            .inspect_err(|_| restore_unprinted(&client, &report.sync))?;
         (report.sync, is_confirmed)
     };
     match sync.save_error {

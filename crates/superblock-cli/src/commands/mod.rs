@@ -37,9 +37,9 @@ pub enum Command {
 impl Command {
     pub fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         match self {
-            Self::Sync(arguments) => sync::run(arguments, output),
-            Self::Confirm(arguments) => confirm::run(arguments, output),
-            Self::Send(arguments) => send::run(arguments, output),
+            Self::Sync(arguments) => sync::run_client_command(sync::run(arguments, output)),
+            Self::Confirm(arguments) => sync::run_client_command(confirm::run(arguments, output)),
+            Self::Send(arguments) => sync::run_client_command(send::run(arguments, output)),
             Self::Key(arguments) => key::run(arguments, output),
             Self::NetworkFile(arguments) => network_file::run(arguments, output),
             Self::Node(arguments) => node::run(arguments, output),

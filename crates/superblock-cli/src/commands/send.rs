@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use superblock_chain::payload::MAXIMUM_TRANSACTION_BYTES;
-use superblock_client::{Hash, SendReport};
+use superblock_client::{Hash, SendOptions, SendReport};
 use superblock_net::read_bounded_file;
 
 use super::sync::ClientArguments;
@@ -21,6 +21,12 @@ use crate::{
 pub struct Arguments {
     #[command(flatten)]
     action: Action,
+    /// State that these bytes were never sent. Only then can the status be `not_sent`, which permits another payment.
+    #[arg(long, conflicts_with_all = ["list", "withdraw"])]
+    first_attempt: bool,
+    /// Send the transaction although it is withdrawn.
+    #[arg(long, requires = "state", conflicts_with_all = ["list", "withdraw", "first_attempt"])]
+    resume: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -34,27 +40,32 @@ struct Action {
     /// Print the sends in --state as the last sync left them.
     #[arg(long, requires = "state")]
     list: bool,
-    /// Stop resending this transaction of --state. A peer that has it can still mine it.
+    /// Stop resending this transaction of --state until --resume. A peer that has it can still mine it.
     #[arg(long, value_name = "ID", requires = "state")]
     withdraw: Option<Hash>,
 }
 
-#[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let Action { file, withdraw, .. } = arguments.action;
     let bytes = file.map(|path| read_bounded_file(&path, MAXIMUM_TRANSACTION_BYTES)).transpose()?;
     let client = arguments.client.open_client()?;
     if let Some(bytes) = bytes {
-        let report = client.send(&bytes, arguments.client.timeout).await?;
+        if arguments.resume {
+            client.resume_send(&bytes).await?;
+        }
+        let options = SendOptions { is_first_attempt: arguments.first_attempt };
+        let report = client.send_with_options(&bytes, arguments.client.timeout, options).await?;
         // Exit status 1 would say that nothing was sent.
         if let Err(error) = output.print_result(&report, describe_report(&report)) {
             tracing::warn!("{error:#}. Transaction {}: {}.", report.id, describe_send_status(report.status));
+            client.restore_notices(None, &[], report.state_recovery);
         }
         return Ok(if report.accepted_peer_count > 0 { ExitStatus::Success } else { ExitStatus::Undecided });
     }
     if let Some(id) = withdraw {
         let send = client.withdraw_send(id).await?;
-        let send = send.with_context(|| format!("the state has no send with id {id}"))?;
+        let send =
+            send.with_context(|| format!("the state has no send with id {id}, but now has its withdrawal"))?;
         output.print_result(&send, format_args!("Withdrew {id}. A peer that has it can still mine it."))?;
     } else {
         let sends = client.list_sends()?;
@@ -72,6 +83,7 @@ fn describe_report(report: &SendReport) -> String {
     let mut lines =
         vec![format!("{accepted_peer_count} of {asked_peer_count} peers accepted transaction {id}")];
     lines.push(format!("{}.", describe_send_status(report.status)));
+    lines.extend(report.is_withdrawn.then(|| "It is withdrawn, so only --resume sends it again.".to_owned()));
     lines.extend(
         report.state_recovery.iter().chain(&report.save_error).map(|cause| format!("Warning: {cause}.")),
     );

@@ -2,8 +2,11 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
+use anyhow::Context;
+use indicatif::{HumanCount, HumanDuration};
 use superblock_client::{
-    Client, ClientOptions, Environment, Hash, PaymentEventKind, PeerAddress, SyncOptions,
+    Client, ClientOptions, Environment, Hash, PaymentEventKind, PeerAddress, StoredTip, SyncOptions,
+    SyncReport,
 };
 
 use crate::{
@@ -27,6 +30,9 @@ pub struct Arguments {
     /// With --json, also fetch the score of each lighter fork, as the text output does.
     #[arg(long, conflicts_with = "follow")]
     explain: bool,
+    /// Print the last verified tip in --state and its age, without using the network.
+    #[arg(long, requires = "state", conflicts_with_all = ["follow", "explain"])]
+    stored_tip: bool,
     /// With --follow, a transaction to watch. Repeatable.
     #[arg(long = "transaction", value_name = "ID", requires = "follow")]
     transactions: Vec<Hash>,
@@ -95,9 +101,46 @@ impl ClientArguments {
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
+/// Unlike `tokio::main`, it does not panic for lack of file descriptors.
+pub(super) fn run_client_command(
+    command: impl Future<Output = anyhow::Result<ExitStatus>>,
+) -> anyhow::Result<ExitStatus> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.context("cannot create the I/O runtime")?.block_on(command)
+}
+
+/// Makes the next command repeat what `report` says only once.
+pub(super) fn restore_unprinted(client: &Client, report: &SyncReport) {
+    let send_ids = Vec::from_iter(report.sends.iter().map(|send| send.id));
+    let reorg = report.result.as_ref().ok().and_then(|verified| verified.reorg);
+    client.restore_notices(reorg, &send_ids, report.state_recovery.clone());
+}
+
+fn print_stored_tip(client: &Client, output: Output) -> anyhow::Result<ExitStatus> {
+    let stored = client.get_stored_tip()?;
+    let json = serde_json::json!({
+        "tip": stored.map(|stored| stored.tip),
+        "tip_timestamp": stored.map(|stored| stored.tip_timestamp),
+        "age_ms": stored.map(|stored| stored.age.as_millis() as u64),
+    });
+    let text =
+        stored.map_or("The state has no verified tip.".to_owned(), |StoredTip { tip, age, .. }| {
+            format!(
+                "Stored tip {} at height {}, mined {} ago.",
+                tip.hash,
+                HumanCount(tip.height),
+                HumanDuration(age)
+            )
+        });
+    output.print_result(&json, text)?;
+    Ok(if stored.is_some() { ExitStatus::Success } else { ExitStatus::Undecided })
+}
+
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (client, timeout) = (arguments.client.open_client()?, arguments.client.timeout);
+    if arguments.stored_tip {
+        return print_stored_tip(&client, output);
+    }
     if arguments.follow {
         let mut follower = client.follow(arguments.interval, timeout);
         arguments.transactions.iter().for_each(|id| follower.get_watchlist().watch_payment(*id, None));
@@ -107,17 +150,21 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
             let lines = reorged
                 .map(|event| format!("{}: Its block {} is orphaned.\n", event.id, event.block.hash))
                 .chain(update.payments.iter().map(|payment| describe_listed_payment(payment, &update.sync)));
-            output.print_result(
-                &update,
-                format_args!("{}{}", SyncResultText(&update.sync), lines.collect::<String>()),
-            )?;
+            output
+                .print_result(
+                    &update,
+                    format_args!("{}{}", SyncResultText(&update.sync), lines.collect::<String>()),
+                )
+                .inspect_err(|_| restore_unprinted(&client, &update.sync))?;
         }
     }
     let mut report = client.sync(timeout).await?;
     if arguments.explain || !output.is_json {
         client.explain_forks(&mut report).await;
     }
-    output.print_result(&report, SyncExplanation(&report))?;
+    output
+        .print_result(&report, SyncExplanation(&report))
+        .inspect_err(|_| restore_unprinted(&client, &report))?;
     match (report.save_error, report.result) {
         (Some(cause), _) => anyhow::bail!(cause),
         (None, Ok(_)) => Ok(ExitStatus::Success),

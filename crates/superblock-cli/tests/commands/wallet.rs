@@ -85,11 +85,11 @@ fn sent_payments_are_followed_and_confirmed_together() {
     assert_eq!([&report["status"], &report["payments"][2]["status"]], ["unconfirmed", "not_found"]);
 
     drop(devnet);
-    // Without a state, the command cannot tell this mined transaction from a new one.
+    // The command cannot tell this mined transaction from a new one.
     assert_eq!(workspace.run_json(&format!("{send} --timeout 0s"), 3)["status"], "unknown");
     workspace.write_file("payment", "unsent");
     assert_eq!(
-        workspace.run_json(&format!("{send} --state new.state --timeout 0s"), 3)["status"],
+        workspace.run_json(&format!("{send} --state new.state --first-attempt --timeout 0s"), 3)["status"],
         "not_accepted"
     );
     workspace.write_file("payment", "");

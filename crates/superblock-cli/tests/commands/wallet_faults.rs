@@ -1,13 +1,11 @@
-//! Kills the wallet's commands at each operation on the state's files, and fails each one, before a reorg.
+//! Kills, suspends and fails the wallet's commands at each operation on the state's files.
 
 use std::{
     fs,
-    os::unix::fs::MetadataExt,
-    path::Path,
-    process::{Command, Output},
+    process::{Command, Stdio},
 };
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use superblock_client::compute_transaction_id;
 
@@ -38,30 +36,22 @@ fn send_transaction(workspace: &Workspace, transaction: &str) -> String {
     report["id"].as_str().unwrap().to_owned()
 }
 
-/// Gives the lock file in `directory` the stamp of the copied state. A copy would never permit another payment.
-fn update_stamp(directory: &Path) {
-    let [state_path, lock_path] = ["state", "state.lock"].map(|name| directory.join(name));
-    let (metadata, mut record) = (fs::metadata(state_path).unwrap(), fs::read(&lock_path).unwrap());
-    let fields = [metadata.ino(), metadata.ctime() as u64, metadata.ctime_nsec() as u64];
-    record[9..33].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
-    fs::write(lock_path, record).unwrap();
-}
-
-/// Runs `command_line` with the state in the directory `name`, and a clock that makes every resend due.
-fn run_with_fault(
+/// Returns `command_line` with the state in the directory `name`, and a clock that makes every resend due.
+fn build_faulty_command(
     workspace: &Workspace,
     command_line: &str,
     name: &str,
     (errno, count): (i32, i32),
     index: u32,
-) -> Output {
+) -> Command {
     let directory = workspace.get_path(name).canonicalize().unwrap();
     let mut command =
         workspace.build_command(&format!("{command_line} {NETWORK} --state {name}/state --json"));
     command.env("LD_PRELOAD", workspace.get_path("file_faults.so")).env("FAULT_DIRECTORY", directory);
     command
         .envs([("FAULT_ERRNO", errno), ("FAULT_COUNT", count)].map(|(key, value)| (key, value.to_string())));
-    command.env("FAULT_INDEX", index.to_string()).output().unwrap()
+    command.env("FAULT_INDEX", index.to_string());
+    command
 }
 
 /// Returns `None` if the command has at most `index` file operations.
@@ -74,9 +64,9 @@ fn run_trial(
     let name = format!("errno{errno}-count{count}-index{index}");
     let directory = workspace.get_path(&name);
     copy_directory(&workspace.get_path("base"), &directory);
-    update_stamp(&directory);
     workspace.write_file("payment", &name);
-    let output = run_with_fault(workspace, command_line, &name, (errno, count), index);
+    let output =
+        build_faulty_command(workspace, command_line, &name, (errno, count), index).output().unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
     let has_fault = stderr.contains("injected a fault");
     match output.status.code() {
@@ -145,7 +135,7 @@ fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Va
         assert!(send["status"] != "confirmed" && send["block"].is_null(), "{name}: {send}");
         check_trial(&workspace, trial, &list);
         let file_count = fs::read_dir(workspace.get_path(name)).unwrap().count();
-        assert_eq!(file_count, 2, "{name} has more than the state and its lock");
+        assert_eq!(file_count, 1, "{name} has more than the state");
     }
     trials
 }
@@ -167,14 +157,127 @@ fn check_send(workspace: &Workspace, Trial { name, report, has_error }: &Trial, 
 }
 
 #[test]
-fn faulty_send_is_stored_unless_it_permits_another_payment() {
-    assert!(check_faults("send --file payment", check_send).iter().any(|trial| trial.has_error));
+fn faulty_first_attempt_is_stored_unless_it_permits_another_payment() {
+    assert!(
+        check_faults("send --file payment --first-attempt", check_send).iter().any(|trial| trial.has_error)
+    );
 }
 
 #[test]
-fn faulty_offline_send_is_stored_unless_it_permits_another_payment() {
-    let trials = check_faults("send --file payment --timeout 0s", check_send);
+fn faulty_offline_first_attempt_is_stored_unless_it_permits_another_payment() {
+    let trials = check_faults("send --file payment --first-attempt --timeout 0s", check_send);
     assert!(trials.iter().any(|trial| trial.report["payment_status"] == "not_sent"));
+}
+
+#[test]
+fn faulty_send_is_stored_or_has_a_save_error_and_permits_no_other_payment() {
+    let trials = check_faults("send --file payment", check_send);
+    assert!(trials.iter().all(|trial| trial.report["payment_status"] != "not_sent"));
+    assert!(trials.iter().any(|trial| trial.report["save_error"].is_string()));
+}
+
+/// Returns whether the child with `process_id` has stopped, or else has exited.
+fn wait_for_stop(process_id: u32) -> bool {
+    wait_until("the command stops or exits", || {
+        let status = fs::read_to_string(format!("/proc/{process_id}/stat")).unwrap();
+        let state = status.rsplit_once(") ").unwrap().1.chars().next().unwrap();
+        matches!(state, 'T' | 'Z').then_some(state == 'T')
+    })
+}
+
+#[test]
+fn suspended_command_holds_no_lock_and_neither_fails_nor_overwrites_another_send() {
+    let workspace = Workspace::new();
+    prepare_state(&workspace);
+    let (_devnet, _) = workspace.start_server(&format!("{DEVNET} --no-mine"));
+    workspace.write_file("suspended", "suspended");
+    workspace.write_file("payment", "other");
+    for (kind, command_line) in [("sync", "sync"), ("send", "send --file suspended --first-attempt")] {
+        let run_suspended = |index: &u32| {
+            let name = format!("{kind}{index}");
+            copy_directory(&workspace.get_path("base"), &workspace.get_path(&name));
+            let mut command = build_faulty_command(&workspace, command_line, &name, (-1, 1), *index);
+            let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+            if !wait_for_stop(child.id()) {
+                return !child.wait().unwrap().success();
+            }
+            let descriptors = fs::read_dir(format!("/proc/{}/fdinfo", child.id())).unwrap();
+            let details = String::from_iter(descriptors.flat_map(|entry| fs::read_to_string(entry?.path())));
+            let other = workspace
+                .build_command(&format!("send {NETWORK} --state {name}/state --file payment"))
+                .output();
+            kill_process(Pid::from_child(&child), Signal::CONT).unwrap();
+            assert!(child.wait().unwrap().success() && other.unwrap().status.success(), "{name}");
+            assert!(!details.contains("lock:"), "iOS would end {name}: {details}");
+            let list = workspace.run_json(&format!("send {NETWORK} --state {name}/state --list"), 0);
+            let are_stored = ["mined", "other", "suspended"].map(|text| find_send(&list, text).is_some());
+            assert_eq!(are_stored, [true, true, kind == "send"], "{name}: {list}");
+            true
+        };
+        assert!((0..).take_while(run_suspended).count() > 10, "too few operations were intercepted");
+    }
+}
+
+#[test]
+fn wallet_needs_no_lock_no_chmod_and_no_flush_of_a_directory() {
+    use std::os::unix::fs::PermissionsExt;
+    let workspace = Workspace::new();
+    prepare_state(&workspace);
+    let (_devnet, _) = workspace.start_server(&format!("{DEVNET} --no-mine"));
+    for errno in [libc::EPERM, libc::EINVAL, libc::ENOSYS, libc::EOPNOTSUPP] {
+        let name = format!("errno{errno}");
+        copy_directory(&workspace.get_path("base"), &workspace.get_path(&name));
+        let path = workspace.get_path(&name).join("state");
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o600)).unwrap();
+        for (command_line, is_corrupt) in [("sync", false), ("send --file payment", false), ("sync", true)] {
+            if is_corrupt {
+                fs::write(&path, "corrupt").unwrap();
+            }
+            let mut command = build_faulty_command(&workspace, command_line, &name, (errno, i32::MAX), 0);
+            let output = command.env("FAULT_OPTIONAL", "1").output().unwrap();
+            let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+            assert!(output.status.success() && report["save_error"].is_null(), "W46: {output:?}");
+            assert!(String::from_utf8(output.stderr).unwrap().contains("injected a fault"));
+            assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        }
+    }
+}
+
+#[test]
+fn lack_of_descriptors_causes_no_panic() {
+    let workspace = Workspace::new();
+    let (_devnet, _) = workspace.start_server(&format!("{DEVNET} --no-mine"));
+    workspace.write_file("payment", "pay 5");
+    let run_send = |limit| {
+        let script = format!(
+            "ulimit -n {limit}; exec \"$0\" send {NETWORK} --state state --file payment --timeout 2s"
+        );
+        let mut command = Command::new("sh");
+        command.args(["-c", &script, env!("CARGO_BIN_EXE_superblock")]).current_dir(workspace.get_path("."));
+        command.output().unwrap()
+    };
+    for output in (4..12).map(run_send) {
+        assert_ne!(output.status.code(), Some(101), "{output:?}");
+    }
+    assert!(run_send(64).status.success());
+}
+
+#[test]
+fn reorg_that_a_command_cannot_print_is_repeated() {
+    let workspace = Workspace::new();
+    let (_devnet, manifest) = workspace.start_server(&format!("{DEVNET} --no-mine"));
+    let sync = format!("sync {NETWORK} --state state");
+    let confirm =
+        format!("confirm {NETWORK} --state state --transaction {}", compute_transaction_id(b"absent"));
+    for command_line in [&sync, &format!("{sync} --follow"), &confirm] {
+        let shown_tip = &workspace.run_json(&sync, 0)["tip"];
+        orphan_block(&workspace, &manifest, shown_tip["height"].as_u64().unwrap());
+        let (_, writer) = std::io::pipe().unwrap();
+        assert!(!workspace.build_command(command_line).stdout(writer).output().unwrap().status.success());
+        let stored = workspace.run_json(&format!("{sync} --stored-tip"), 0);
+        assert!(stored["tip"] != *shown_tip && stored["age_ms"].is_u64(), "{stored}");
+        assert_eq!(workspace.run_json(&sync, 0)["reorg"]["orphaned_tip"], *shown_tip, "{command_line}");
+    }
 }
 
 #[test]
@@ -202,7 +305,10 @@ fn killed_sync_before_deep_reorg() {
     assert!(trials.len() > 10, "only {} kills followed the start of the resend", trials.len());
     orphan_block(&workspace, &manifest, height);
     for Trial { name, .. } in &trials {
-        assert!(run_with_fault(&workspace, "sync", name, (0, 0), 0).status.success(), "{name}");
+        assert!(
+            build_faulty_command(&workspace, "sync", name, (0, 0), 0).output().unwrap().status.success(),
+            "{name}"
+        );
         let list = list_sends(name);
         let send = find_send(&list, "mined").unwrap();
         assert!(send["status"] != "confirmed" && send["attempt_count"] == 2, "{name} was not resent: {send}");
@@ -218,6 +324,10 @@ fn faulty_withdrawal_succeeds_only_if_it_is_stored() {
         let repeat = workspace
             .run_json(&format!("send {NETWORK} --state {name}/state --file payment --timeout 0s"), 3);
         assert_ne!(repeat["payment_status"], "not_sent", "{name}");
+        assert_eq!(repeat["is_withdrawn"], find_send(list, "unmined").is_none(), "{name}");
+        let resumed =
+            workspace.run_json(&format!("send {NETWORK} --state {name}/state --file payment --resume"), 0);
+        assert_eq!(resumed["is_withdrawn"], false, "{name}");
     });
 }
 

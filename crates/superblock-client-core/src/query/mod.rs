@@ -38,6 +38,11 @@ pub trait QueryHandler {
     /// Runs at the start and after each input. The queries end when it leaves no exchange busy.
     fn advance(&mut self, exchanges: &mut Exchanges);
 
+    /// Returns whether the queries must go on although no exchange is busy. The handler has then set a timer.
+    fn is_waiting(&self) -> bool {
+        false
+    }
+
     /// Replaces [`Self::advance`] after a suspension, while the replies that wait in the sockets are read.
     fn handle_suspension(&mut self, _exchanges: &Exchanges) {}
 }
@@ -101,7 +106,8 @@ impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
     }
 
     fn poll_outcome(&mut self) -> Option<Self::Outcome> {
-        self.exchanges.get_outcome().filter(|_| !self.is_draining())
+        let is_waiting = self.handler.is_waiting() && !self.exchanges.is_interrupted();
+        self.exchanges.get_outcome().filter(|_| !self.is_draining() && !is_waiting)
     }
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {

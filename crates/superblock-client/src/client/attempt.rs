@@ -135,11 +135,17 @@ impl Client {
         if self.needs_save(state_cache) {
             self.report_progress(Progress { phase: Phase::Saving, ..progress });
         }
+        let is_outdated = || {
+            let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
+            queried.is_err() || age > MAXIMUM_RESULT_AGE
+        };
+        if let Some(chain) = chain.filter(|_| !is_outdated()) {
+            self.erase_extension_notice(&chain.proof);
+        }
         report.save_error = self.save_state(state_cache, deadline).await.err();
         let known_sends = [Some(&state_cache.known_sends), call.known_sends];
         report.sends = self.describe_sends(&checked_sends, known_sends, verified);
-        let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
-        if queried.is_err() || age > MAXIMUM_RESULT_AGE {
+        if is_outdated() {
             report.discard_result(UndecidedReason::Suspended);
             search_results = SearchResults::default();
         } else if has_heavier_claim {

@@ -16,8 +16,8 @@ use superblock_chain::BlockReference;
 use superblock_wire::{PeerAddress, PublicKey};
 
 use super::{
-    Call, Client, Watchlist, call_evidence::wait_for_queued_claims, poll::Announcement, search::SearchScope,
-    stored_sends::KnownStableSends,
+    Call, Client, Watchlist, call_evidence::wait_for_queued_claims, notices::KnownStableSends,
+    poll::Announcement, search::SearchScope,
 };
 use crate::{
     ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport,

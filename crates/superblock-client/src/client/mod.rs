@@ -22,7 +22,7 @@ mod watchlist;
 use std::{fs, io, path::Path, sync::Arc, time::Duration};
 
 pub use follow::Follower;
-pub use send::compute_transaction_id;
+pub use send::{SendOptions, compute_transaction_id};
 use superblock_chain::Hash;
 use superblock_client_core::sync::{CLOCK_POLL_INTERVAL, SyncOptions};
 use superblock_net::StoredFile;
@@ -32,9 +32,9 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 pub use watchlist::Watchlist;
 
 use self::{
+    notices::{KnownStableSends, OwnNotices},
     search::SearchScope,
     search_results::{ProvenBlock, SearchResults},
-    stored_sends::KnownStableSends,
 };
 use crate::{
     BlockId, ClientError, Environment, ProcessLocal, Progress, SyncReport, UndecidedReason,
@@ -94,7 +94,7 @@ pub struct Client {
     state_cache: ProcessLocal<Mutex<StateCache>>,
     /// Used only without a state file.
     unsaved_sends: std::sync::Mutex<SendLedger>,
-    restored_notices: std::sync::Mutex<notices::RestoredNotices>,
+    own_notices: std::sync::Mutex<OwnNotices>,
     network_change: Notify,
     network_hint: std::sync::Mutex<sync_run::NetworkHint>,
 }
@@ -165,13 +165,14 @@ impl Client {
             state_path.map(|path| StateFile::open(path, network.consensus.clone(), publisher)).transpose()?;
         let state_file = state_file.map(Arc::new);
         let state_cache = StateCache::open(state_file.as_deref())?;
+        let tip_notice = state_file.as_ref().and_then(|file| file.stage_update(|ledger| ledger.tip_notice));
         Ok(Self {
             network,
             options,
             state_file,
             state_cache: ProcessLocal::new(Mutex::new(state_cache)),
-            unsaved_sends: SendLedger::without_history().into(),
-            restored_notices: Default::default(),
+            unsaved_sends: Default::default(),
+            own_notices: OwnNotices { tip_notice, send_ids: Vec::new() }.into(),
             network_change: Notify::new(),
             network_hint: Default::default(),
         })
@@ -257,7 +258,7 @@ impl Client {
                 SyncReport { elapsed: timeout, ..SyncReport::new_undecided(UndecidedReason::Deadline) };
             return Ok((report, SearchResults::default()));
         };
-        state_cache.known_sends.remove_sends(&std::mem::take(&mut self.lock_restored_notices().send_ids));
+        state_cache.known_sends.remove_sends(&std::mem::take(&mut self.lock_own_notices().send_ids));
         let (mut restart_count, mut list_restart_count, mut claim_restart_count, mut byte_count) =
             (0, 0, 0, 0);
         let mut evidence = call_evidence::CallEvidence::new(call.announcement);
@@ -290,10 +291,10 @@ impl Client {
                 continue;
             }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.
+            self.take_notices(&mut report, proof.as_ref(), deadline);
             state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
-            self.add_restored_reorg(&mut report);
             state_cache.known_sends.record_report(self, &report.sends);
-            report.state_recovery = self.take_state_recovery(deadline).or(state_cache.state_recovery.take());
+            report.state_recovery = report.state_recovery.or(state_cache.state_recovery.take());
             report.byte_count = byte_count;
             report.elapsed = self.get_time().saturating_sub(start);
             return Ok((report, search_results));

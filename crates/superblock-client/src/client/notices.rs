@@ -1,57 +1,136 @@
-//! What a report says only once. The bindings return it to the client if a cancellation discards the report.
+//! What a report says only once: a reorg, a stable send, and `state_recovery`.
+//!
+//! The write that stores such a change also stores a notice of it. A call erases the notice only as its last step, so
+//! after a refusal or a cancellation the next call of any process reports it.
 
 use std::{
+    collections::BTreeMap,
     sync::{MutexGuard, PoisonError},
     time::Duration,
 };
 
 use superblock_chain::Hash;
+use superblock_proof::Proof;
 
 use super::Client;
-use crate::{Reorg, SyncReport};
+use crate::{
+    BlockId, Reorg, SentPayment, SyncReport,
+    state::{SendLedger, TipNotice},
+};
 
-/// The notices of discarded reports that no call has repeated yet.
+/// What this client must report, even if another process erases the stored notices first.
 #[derive(Default)]
-pub(super) struct RestoredNotices {
-    reorg: Option<Reorg>,
+pub(super) struct OwnNotices {
+    /// That of the state when it was opened, with the reorgs of discarded reports.
+    pub(super) tip_notice: Option<TipNotice>,
+    /// The sends of discarded reports.
     pub(super) send_ids: Vec<Hash>,
 }
 
-/// Returns one reorg that covers two successive ones, in either order.
-fn merge_reorgs(first: Option<Reorg>, second: Option<Reorg>) -> Option<Reorg> {
-    let reorgs = first.iter().chain(&second);
-    Some(Reorg {
-        orphaned_tip: reorgs.clone().map(|reorg| reorg.orphaned_tip).min_by_key(|block| block.work)?,
-        common_block: reorgs.map(|reorg| reorg.common_block).min_by_key(|block| block.height)?,
-    })
+/// The blocks of the stable sends that the wallet already knows. A report includes every other stable send, because a
+/// call that did not return, or that of another process, may have been the last to check it.
+#[derive(Clone, Default)]
+pub(super) struct KnownStableSends(BTreeMap<Hash, Option<BlockId>>);
+
+impl KnownStableSends {
+    pub(super) fn new(ledger: &SendLedger) -> Self {
+        let sends = ledger.sends.iter().filter(|send| send.payment.is_stable && !send.is_unreported);
+        Self(sends.map(|send| (send.payment.id, send.payment.block)).collect())
+    }
+
+    pub(super) fn is_unreported(&self, payment: &SentPayment) -> bool {
+        payment.is_stable && self.0.get(&payment.id) != Some(&payment.block)
+    }
+
+    /// Makes the next report include the sends with `ids`.
+    pub(super) fn remove_sends(&mut self, ids: &[Hash]) {
+        for id in ids {
+            self.0.remove(id);
+        }
+    }
+
+    /// Records the `reported` sends, and drops those that `client` no longer stores.
+    pub(super) fn record_report(&mut self, client: &Client, reported: &[SentPayment]) {
+        if reported.iter().any(|payment| payment.is_stable) {
+            let stored = client.stage_update(|ledger| Self::new(ledger));
+            self.0.retain(|id, _| stored.0.contains_key(id));
+        }
+        for payment in reported {
+            if payment.is_stable {
+                self.0.insert(payment.id, payment.block);
+            } else {
+                self.0.remove(&payment.id);
+            }
+        }
+    }
 }
 
 impl Client {
-    /// Makes the next verified sync report `reorg` again, and the next sync the sends with `send_ids`.
+    /// Takes back the notices of a report that the app has not seen, so that the next calls of this client and of
+    /// a new one repeat them. The bindings need this, because a cancellation can discard a finished call's result.
     #[doc(hidden)]
-    pub fn restore_notices(&self, reorg: Option<Reorg>, send_ids: &[Hash]) {
-        let mut notices = self.lock_restored_notices();
-        notices.reorg = merge_reorgs(notices.reorg, reorg);
-        notices.send_ids.extend(send_ids);
+    pub fn restore_notices(&self, reorg: Option<Reorg>, send_ids: &[Hash], state_recovery: Option<String>) {
+        let mut own_notices = self.lock_own_notices();
+        reorg.into_iter().for_each(|reorg| TipNotice::add_reorg(&mut own_notices.tip_notice, reorg));
+        own_notices.send_ids.extend(send_ids);
+        drop(own_notices);
+        self.update_notices(Duration::ZERO, |ledger| {
+            reorg.into_iter().for_each(|reorg| TipNotice::add_reorg(&mut ledger.tip_notice, reorg));
+            let sends = ledger.sends.iter_mut().filter(|send| send_ids.contains(&send.payment.id));
+            sends.for_each(|send| send.is_unreported |= send.payment.is_stable);
+            ledger.state_recovery = ledger.state_recovery.take().or(state_recovery);
+        });
     }
 
-    /// Makes the next call of any process report `state_recovery` again. If the write fails, this client keeps it.
-    #[doc(hidden)]
-    pub fn restore_state_recovery(&self, state_recovery: String) {
-        self.stage_update(|ledger| ledger.sends.state_recovery = Some(state_recovery));
-        let _ = self.update_sends_blocking(Duration::ZERO, |_| ());
+    pub(super) fn lock_own_notices(&self) -> MutexGuard<'_, OwnNotices> {
+        self.own_notices.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub(super) fn lock_restored_notices(&self) -> MutexGuard<'_, RestoredNotices> {
-        self.restored_notices.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub(super) fn add_restored_reorg(&self, report: &mut SyncReport) {
-        if let Ok(verified) = &mut report.result
-            && let reorg @ Some(_) = self.lock_restored_notices().reorg.take()
-        {
-            verified.reorg = merge_reorgs(reorg, verified.reorg);
-            verified.previous_tip = verified.reorg.map(|reorg| reorg.orphaned_tip);
+    /// Applies `update`, and blocks for a write if that changes anything. If the write fails, only this client sees
+    /// the change until its next write.
+    pub(super) fn update_notices<R>(
+        &self,
+        deadline: Duration,
+        update: impl FnOnce(&mut SendLedger) -> R,
+    ) -> R {
+        let (result, has_changed) = self.stage_update(|ledger| {
+            let old_ledger = ledger.clone();
+            (update(ledger), *ledger != old_ledger)
+        });
+        if has_changed {
+            let _ = self.update_sends_blocking(deadline, |_| ());
         }
+        result
+    }
+
+    /// Erases the notice of a tip that only extends the reported one, before the save of a call that is about to
+    /// return `proof`. That spares most syncs a second write. A cancellation during the save then hides no reorg: the
+    /// next `previous_tip` is merely a descendant of the reported tip.
+    pub(super) fn erase_extension_notice(&self, proof: &Proof) {
+        self.stage_update(|ledger| {
+            if ledger.get_tip_hash() == Some(proof.tip().hash) {
+                ledger.tip_notice.take_if(|notice| notice.reorg.is_none());
+            }
+        });
+    }
+
+    /// Moves the notices to `report`, whose tip has `proof`. The call must return it without awaiting anything.
+    pub(super) fn take_notices(&self, report: &mut SyncReport, proof: Option<&Proof>, deadline: Duration) {
+        let verified = report.result.as_mut().ok().zip(proof);
+        let stable_sends = report.sends.iter().filter(|payment| payment.is_stable);
+        let stable_blocks = BTreeMap::from_iter(stable_sends.map(|payment| (payment.id, payment.block)));
+        report.state_recovery = self.update_notices(deadline, |ledger| {
+            if let Some((verified, proof)) = verified {
+                let own_notice = self.lock_own_notices().tip_notice.take();
+                let own_reorg = own_notice.and_then(|notice| notice.reorg);
+                verified.reorg = Reorg::merge_all(&[verified.reorg, own_reorg, ledger.take_reorg(proof)]);
+                let previous_tip = own_notice.map_or(verified.previous_tip, |notice| notice.previous_tip);
+                verified.previous_tip = verified.reorg.map(|reorg| reorg.orphaned_tip).or(previous_tip);
+            }
+            for send in ledger.sends.iter_mut() {
+                send.is_unreported &= stable_blocks.get(&send.payment.id) != Some(&send.payment.block);
+            }
+            ledger.state_recovery.take()
+        });
     }
 }

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    convert::Infallible,
     time::Duration,
 };
 
@@ -14,6 +15,7 @@ use superblock_client_core::{
     sync::Endpoint,
 };
 use superblock_wire::{Response, SendRefusal};
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::{
     Client,
@@ -31,6 +33,12 @@ const MINIMUM_LATENESS: Duration = Duration::from_millis(100);
 /// An open upload looks for a withdrawal at most this often, because that reads the state.
 const WITHDRAWAL_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
+/// How often a ready connection looks for the end of the write that precedes its upload.
+const STORAGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Its holder stores the transactions of an offer, and then drops it.
+pub(super) type StoragePermit = oneshot::Sender<Infallible>;
+
 /// Transactions and their receipts. It outlives a restart of the call.
 pub(super) struct Offer {
     transactions: Vec<Transaction>,
@@ -41,8 +49,10 @@ pub(super) struct Offer {
     pub(super) asked_peers: BTreeSet<usize>,
     /// Whether a connection has been given the transactions.
     pub(super) is_transmitted: bool,
-    /// Whether the state has the transactions, so that one that is missing there has been withdrawn.
-    pub(super) is_stored: bool,
+    /// Set until a connection is ready for transactions that are not stored yet.
+    storage_request: Option<oneshot::Sender<StoragePermit>>,
+    /// No upload starts until the permit of this receiver has been dropped.
+    storage_end: Option<oneshot::Receiver<Infallible>>,
     /// The peers that a newer list has removed during the call.
     pub(super) delisted_peers: BTreeSet<usize>,
 }
@@ -56,9 +66,27 @@ impl Offer {
             receipts: BTreeMap::new(),
             asked_peers: BTreeSet::new(),
             is_transmitted: false,
-            is_stored: true,
+            storage_request: None,
+            storage_end: None,
             delisted_peers: BTreeSet::new(),
         }
+    }
+
+    /// Makes the first upload wait for the permit that the result then receives.
+    pub(super) fn defer_storage(&mut self) -> oneshot::Receiver<StoragePermit> {
+        let (sender, receiver) = oneshot::channel();
+        self.storage_request = Some(sender);
+        receiver
+    }
+
+    /// Requests the deferred storage, and returns whether it is still running.
+    fn is_awaiting_storage(&mut self) -> bool {
+        if let Some(request) = self.storage_request.take() {
+            let (permit, storage_end) = oneshot::channel();
+            let _ = request.send(permit);
+            self.storage_end = Some(storage_end);
+        }
+        self.storage_end.as_mut().is_some_and(|end| end.try_recv() == Err(TryRecvError::Empty))
     }
 
     /// Returns the number of peers that accepted every transaction.
@@ -97,6 +125,8 @@ struct OfferRun<'a> {
     /// The durations of the answered uploads of the current group.
     answer_durations: Vec<Duration>,
     withdrawal_check_time: Duration,
+    /// Whether a ready connection waits for the storage of the transactions.
+    is_waiting: bool,
 }
 
 impl OfferRun<'_> {
@@ -108,12 +138,12 @@ impl OfferRun<'_> {
         }
     }
 
-    fn has_withdrawn_transaction(&self) -> bool {
-        self.offer.is_stored
-            && self.client.stage_update(|ledger| {
-                ledger.sends.iter().filter(|send| self.offer.ids.contains(&send.payment.id)).count()
-                    < self.offer.ids.len()
-            })
+    /// A transaction is missing after a withdrawal, and after a failure to store it.
+    fn has_missing_transaction(&self) -> bool {
+        self.client.stage_update(|ledger| {
+            ledger.sends.iter().filter(|send| self.offer.ids.contains(&send.payment.id)).count()
+                < self.offer.ids.len()
+        })
     }
 
     /// A withdrawal ends the offer. Its other transactions are resent after their backoff.
@@ -122,12 +152,17 @@ impl OfferRun<'_> {
             matches!(exchanges.get_state(*peer), ExchangeState::Idle(_))
                 && !self.offer.list_unanswered(*peer).is_empty()
         };
+        let has_ready_peer = self.start_times.keys().any(is_ready);
+        self.is_waiting = has_ready_peer && self.offer.is_awaiting_storage();
+        if self.is_waiting {
+            return exchanges.set_timer(exchanges.get_time() + STORAGE_POLL_INTERVAL);
+        }
         // A reconnect repeats an open upload.
         let is_check_due = !self.upload_times.is_empty()
             && exchanges.get_time() >= self.withdrawal_check_time + WITHDRAWAL_CHECK_INTERVAL;
-        if is_check_due || self.start_times.keys().any(is_ready) {
+        if is_check_due || has_ready_peer {
             self.withdrawal_check_time = exchanges.get_time();
-            if self.has_withdrawn_transaction() {
+            if self.has_missing_transaction() {
                 self.unasked_peers.clear();
                 exchanges.close_all();
             }
@@ -183,6 +218,10 @@ impl QueryHandler for OfferRun<'_> {
             }
             _ => exchanges.close(peer),
         }
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.is_waiting
     }
 
     fn advance(&mut self, exchanges: &mut Exchanges) {
@@ -249,6 +288,7 @@ impl Queries<'_> {
             upload_times: BTreeMap::new(),
             answer_durations: Vec::new(),
             withdrawal_check_time: Duration::ZERO,
+            is_waiting: false,
         };
         self.run_handler(SEND_TIMEOUT, MAXIMUM_RESPONSE_BYTES, &mut run).await?;
         // Otherwise the device's own network may be at fault.

@@ -19,8 +19,23 @@ use crate::{
     state::{ListPublisher, Sends, State},
 };
 
-/// A first attempt can return "not sent" until so long after its timeout.
-const DISCARD_MARGIN_SECONDS: u64 = 3;
+/// The optional settings of one send. Fields are added over time, so end each literal with `..SendOptions::default()`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendOptions {
+    /// States that these bytes were never given to `send`, on any device. Only then can the status be
+    /// [`SendStatus::NotSent`]. The transaction is stored when a peer is ready for it or the call is cancelled, so after
+    /// a crash, send it again without this.
+    pub is_first_attempt: bool,
+}
+
+/// Calls its function when it is dropped.
+struct CancellationGuard<F: FnMut()>(Option<F>);
+
+impl<F: FnMut()> Drop for CancellationGuard<F> {
+    fn drop(&mut self) {
+        self.0.iter_mut().for_each(|on_cancel| on_cancel());
+    }
+}
 
 /// Returns the id of the transaction with `bytes`, without the network.
 pub fn compute_transaction_id(bytes: &[u8]) -> Hash {
@@ -31,131 +46,85 @@ impl Client {
     /// Stores the transaction with `bytes`, and offers it to 8 random peers, and to further ones until more
     /// than half of that number accept it. Sending the same bytes again is safe.
     ///
-    /// Unless the status is [`SendStatus::NotSent`], the transaction can be mined, and later calls resend it
-    /// until it is confirmed or withdrawn. That also holds after a cancellation, once the future has been polled:
-    /// dropping it waits until the transaction is stored.
+    /// The transaction can be mined, and later calls resend it until it is confirmed or withdrawn. That also holds after
+    /// a cancellation, once the future has been polled: dropping it waits until the transaction is stored. Nothing
+    /// leaves before that, and a withdrawn transaction is neither stored nor transmitted.
     ///
-    /// Fails, before anything is sent or stored, if the transaction is empty, has more than 16 KiB, or is known to be
-    /// new and cannot be stored.
+    /// Fails only if the transaction is empty or has more than 16 KiB.
     pub async fn send(&self, bytes: &[u8], timeout: Duration) -> Result<SendReport, ClientError> {
-        self.send_with_cancellation(bytes, timeout, || false).await
+        self.send_with_options(bytes, timeout, SendOptions::default()).await
     }
 
-    /// Like [`Self::send`], for a caller that drops the future once `is_cancelled` holds. The app can withdraw the
-    /// transaction between its cancellation and the first write, so a cancelled call undoes no withdrawal.
-    /// A caller that keeps polling gets the report of a send that was withdrawn just after its first write.
-    #[doc(hidden)]
-    pub async fn send_with_cancellation(
+    /// Like [`Self::send`]. A first attempt also fails if it cannot be stored. After that error, as after
+    /// [`SendStatus::NotSent`], the transaction has not left, and no call will transmit it.
+    pub async fn send_with_options(
         &self,
         bytes: &[u8],
         timeout: Duration,
-        is_cancelled: impl Fn() -> bool + Send + 'static,
+        SendOptions { is_first_attempt }: SendOptions,
     ) -> Result<SendReport, ClientError> {
         let transaction = Transaction(bytes.to_vec());
         transaction.check_size().map_err(ClientError::Transaction)?;
         let (id, start) = (transaction.compute_id(), self.get_time());
-        let (deadline, unix_time) = (start.saturating_add(timeout), self.get_unix_time());
-        let discard_deadline =
-            unix_time.saturating_add(timeout.as_secs()).saturating_add(DISCARD_MARGIN_SECONDS);
-        let (stored_bytes, state_file) = (bytes.to_vec(), self.state_file.clone());
-        let store = move |sends: &mut Sends| {
-            let has_evicted_withdrawal = || {
-                sends.may_be_evicted(id)
-                    && state_file.as_ref().is_some_and(|file| file.has_withdrawal_record(id))
+        let (deadline, unix_time, bytes) =
+            (start.saturating_add(timeout), self.get_unix_time(), bytes.to_vec());
+        let store = move |sends: &mut Sends| Ok(sends.begin_attempt(id, &bytes, unix_time)?);
+        let (mut offer, mut report) = (Offer::new(vec![transaction], false), SendReport::new(id));
+        // `None` if no write was attempted.
+        let write_result = if is_first_attempt {
+            // A transaction that is `NotSent` is never in the state, so no other process and no backup can resend it.
+            let mut guard = CancellationGuard(Some(|| drop(self.update_sends_blocking(deadline, &store))));
+            let storage_request = offer.defer_storage();
+            let delivery = async {
+                // Dropping the offer ends an unused `storage_request`.
+                let mut offer = offer;
+                self.deliver_offer(&mut offer, &mut report, start, timeout).await;
+                offer.is_transmitted
             };
-            if is_cancelled() && (sends.is_withdrawn(id) || has_evicted_withdrawal()) {
-                return Ok(());
+            let write = async {
+                let permit = storage_request.await;
+                guard.0 = None;
+                let _permit = permit.ok()?;
+                Some(self.update_sends(deadline, store.clone()).await.flatten())
+            };
+            match tokio::join!(delivery, write) {
+                (false, Some(Err(error))) if self.is_absent(id) => return Err(error),
+                (_, write_result) => write_result,
             }
-            sends.begin_attempt(id, stored_bytes.clone(), unix_time, Some(discard_deadline))
-        };
-        // An error permits another payment, so it is none if an earlier attempt has left, or a later call can make one.
-        let mut save_error = match self.update_sends(deadline, store).await.flatten() {
-            Err(error) if self.is_unsent(id) => return Err(error),
-            result => result.err(),
-        };
-        // The first poll must not discard the transaction: the bindings store one with a call that is already cancelled.
-        tokio::task::yield_now().await;
-        let mut offer = Offer::new(vec![transaction], false);
-        let mut may_transmit = true;
-        if save_error.is_some() {
-            self.stage_update(|ledger| {
-                offer.is_stored = ledger.sends.iter().any(|send| send.payment.id == id);
-                may_transmit = ledger.sends.has_record(id) && !ledger.sends.is_discardable(id, unix_time);
-            });
-        }
-        let mut report = SendReport::new(id);
-        if may_transmit {
-            self.deliver_offer(&mut offer, &mut report, start, timeout).await;
-        }
-        if save_error.is_none()
-            && !offer.is_transmitted
-            && self.discard_send(bytes, deadline, discard_deadline)
-        {
-            report.status = SendStatus::NotSent;
         } else {
-            let (is_saved, is_accepted) = (save_error.is_none(), report.accepted_peer_count > 0);
-            if is_saved && !self.stage_update(|ledger| ledger.sends.has_record(id)) {
-                // An older copy has replaced the file during the attempt.
-                save_error = self.restore_send(bytes, deadline).err();
+            let write_result = self.update_sends(deadline, store).await.flatten();
+            if self.stage_update(|ledger| ledger.sends.find_send(id).is_some()) {
+                self.deliver_offer(&mut offer, &mut report, start, timeout).await;
             }
-            report.status =
-                self.stage_update(|ledger| ledger.sends.finish_attempt(id, is_saved, is_accepted));
-            save_error = save_error.or(self.update_sends(deadline, |_| ()).await.err());
+            Some(write_result)
+        };
+        let is_accepted = report.accepted_peer_count > 0;
+        report.status = self.stage_update(|ledger| {
+            report.is_withdrawn = ledger.sends.is_withdrawn(id);
+            match ledger.sends.find_send(id) {
+                Some(send) => {
+                    is_accepted.then(|| send.record_acceptance());
+                    send.payment.status
+                }
+                None if is_accepted => SendStatus::Pending,
+                None if write_result.is_none() && !report.is_withdrawn => SendStatus::NotSent,
+                None => SendStatus::Unknown,
+            }
+        });
+        if let Some(write_result) = write_result {
+            let final_result = self.update_sends(deadline, |_| ()).await;
+            report.save_error = write_result.and(final_result).err().map(|error| error.to_string());
         }
-        report.state_recovery = self.take_state_recovery(deadline);
-        report.save_error = save_error.map(|error| error.to_string());
-        report.retry_after = (report.accepted_peer_count == 0).then(draw_retry_delay);
+        report.state_recovery = self.update_notices(deadline, |ledger| ledger.state_recovery.take());
+        report.retry_after = (!is_accepted && !report.is_withdrawn).then(draw_retry_delay);
         report.elapsed = self.get_time().saturating_sub(start);
         Ok(report)
     }
 
-    /// Returns whether the transaction with `bytes` has been removed durably by the Unix time `discard_deadline`.
-    /// It blocks, because a call that is cancelled must leave the transaction stored.
-    fn discard_send(&self, bytes: &[u8], deadline: Duration, discard_deadline: u64) -> bool {
-        let (id, unix_time) = (compute_transaction_id(bytes), self.get_unix_time());
-        match self
-            .update_sends_blocking(deadline, |sends| unix_time <= discard_deadline && sends.discard_send(id))
-        {
-            Ok(false) => false,
-            Ok(true) if self.get_unix_time() <= discard_deadline => true,
-            // The removal is not durable, or another process has had time to transmit the transaction.
-            _ => {
-                let _ = self.restore_send(bytes, deadline);
-                false
-            }
-        }
-    }
-
-    /// Stores the transaction with `bytes` as not discardable, if the state has no record of it.
-    fn restore_send(&self, bytes: &[u8], deadline: Duration) -> Result<(), ClientError> {
-        let (id, unix_time) = (compute_transaction_id(bytes), self.get_unix_time());
-        self.update_sends_blocking(deadline, |sends| {
-            if sends.has_record(id) {
-                Ok(())
-            } else {
-                sends.begin_attempt(id, bytes.to_vec(), unix_time, None)
-            }
-        })?
-    }
-
-    /// Undoes a [`SendStatus::NotSent`] for `bytes` that the app has not seen, unless it has withdrawn the transaction.
-    #[doc(hidden)]
-    pub fn restore_discarded_send(&self, bytes: &[u8], timeout: Duration) -> Result<(), ClientError> {
-        Transaction(bytes.to_vec()).check_size().map_err(ClientError::Transaction)?;
-        self.restore_send(bytes, self.get_time().saturating_add(timeout))
-    }
-
-    /// Returns whether the state shows that the transaction with `id` has never left, and that no call can transmit it.
-    fn is_unsent(&self, id: Hash) -> bool {
-        self.state_file.as_ref().is_some_and(|state_file| state_file.is_unsent(id))
-    }
-
-    /// Returns the report of a send of `bytes` that `cause` has kept from starting, or `None` if that may be an error.
-    #[doc(hidden)]
-    pub fn describe_unstarted_send(&self, bytes: &[u8], cause: String) -> Option<SendReport> {
-        let id = compute_transaction_id(bytes);
-        let (save_error, retry_after) = (Some(cause), Some(draw_retry_delay()));
-        (!self.is_unsent(id)).then(|| SendReport { save_error, retry_after, ..SendReport::new(id) })
+    /// Returns whether the state is readable and has no record of `id`. A write that fails can have taken effect.
+    fn is_absent(&self, id: Hash) -> bool {
+        self.read_ledger()
+            .is_ok_and(|mut ledger| ledger.sends.find_send(id).is_none() && !ledger.sends.is_withdrawn(id))
     }
 
     /// Runs `offer` for a call that began at the clock reading `start`, and fills in what the peers answered.
@@ -166,6 +135,10 @@ impl Client {
         start: Duration,
         timeout: Duration,
     ) {
+        // The bindings rely on this where the runtime has no I/O driver.
+        if timeout.is_zero() {
+            return;
+        }
         let mut state = self.read_state(timeout).await;
         let list = self.select_list(&state);
         let mut drawn = draw_peers(&list.peers, &mut create_generator());

@@ -13,10 +13,11 @@ use superblock_client_core::{
 };
 
 use super::{
-    Client, blocking_write::run_write, offer::Offer, queries::Queries, search_results::SearchResults,
+    Client, blocking_write::run_write, notices::KnownStableSends, offer::Offer, queries::Queries,
+    search_results::SearchResults,
 };
 use crate::{
-    BlockId, BlockStatus, ClientError, PaymentStatus, SendStatus, SentPayment,
+    BlockId, BlockStatus, ClientError, PaymentStatus, SendStatus, SentPayment, StoredTip,
     state::{LedgerChanges, SendLedger, Sends, StoredSend},
 };
 
@@ -32,61 +33,47 @@ const MINIMUM_WRITE_WAIT: Duration = Duration::from_millis(250);
 /// Each id that a call checks, with its stored block.
 pub(super) type CheckedSends = BTreeMap<Hash, Option<BlockId>>;
 
-/// The blocks of the stable sends that the wallet already knows. A report includes every other stable send, because a
-/// call that did not return, or that of another process, may have been the last to check it.
-#[derive(Clone, Default)]
-pub(super) struct KnownStableSends(BTreeMap<Hash, Option<BlockId>>);
-
-impl KnownStableSends {
-    pub(super) fn new(ledger: &SendLedger) -> Self {
-        let payments = ledger.sends.iter().map(|send| send.payment).filter(|payment| payment.is_stable);
-        Self(payments.map(|payment| (payment.id, payment.block)).collect())
-    }
-
-    fn is_unreported(&self, payment: &SentPayment) -> bool {
-        payment.is_stable && self.0.get(&payment.id) != Some(&payment.block)
-    }
-
-    /// Makes the next report include the sends with `ids`.
-    pub(super) fn remove_sends(&mut self, ids: &[Hash]) {
-        for id in ids {
-            self.0.remove(id);
-        }
-    }
-
-    /// Records the `reported` sends, and drops those that `client` no longer stores.
-    pub(super) fn record_report(&mut self, client: &Client, reported: &[SentPayment]) {
-        if reported.iter().any(|payment| payment.is_stable) {
-            let stored = client.stage_update(|ledger| Self::new(ledger));
-            self.0.retain(|id, _| stored.0.contains_key(id));
-        }
-        for payment in reported {
-            if payment.is_stable {
-                self.0.insert(payment.id, payment.block);
-            } else {
-                self.0.remove(&payment.id);
-            }
-        }
-    }
-}
-
 impl Client {
+    /// Fails while the state file is corrupt.
+    pub(super) fn read_ledger(&self) -> Result<SendLedger, ClientError> {
+        match &self.state_file {
+            Some(state_file) => state_file.read_ledger(),
+            None => Ok(self.stage_update(|ledger| ledger.clone())),
+        }
+    }
+
+    /// Returns the last tip that a client of this state has verified, without using the network. Only a sync shows
+    /// whether it is still on the chain. Fails while the state file is corrupt.
+    pub fn get_stored_tip(&self) -> Result<Option<StoredTip>, ClientError> {
+        Ok(self.read_ledger()?.get_chain().map(|chain| {
+            let (tip, tip_timestamp) = (chain.proof.tip().to_reference(), chain.proof.tip().header.timestamp);
+            let age = Duration::from_secs(self.get_unix_time().saturating_sub(tip_timestamp));
+            StoredTip { tip, tip_timestamp, age }
+        }))
+    }
+
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.
     /// Fails while the state file is corrupt.
     pub fn list_sends(&self) -> Result<Vec<SentPayment>, ClientError> {
-        let ledger = match &self.state_file {
-            Some(state_file) => state_file.read_ledger()?,
-            None => self.stage_update(|ledger| ledger.clone()),
-        };
-        Ok(ledger.sends.iter().map(|send| send.payment).collect())
+        Ok(self.read_ledger()?.sends.iter().map(|send| send.payment).collect())
     }
 
     /// Stops resending and checking the transaction with `transaction_id`, and returns its last state if it
-    /// was stored. This does not recall it: a peer that has it can still mine it. Fails while the state file is
-    /// corrupt.
+    /// was stored. No earlier or later `send` undoes this; only [`Self::resume_send`] does. It recalls nothing: a peer
+    /// that has the transaction can still mine it. Fails while the state file is corrupt.
     pub async fn withdraw_send(&self, transaction_id: Hash) -> Result<Option<SentPayment>, ClientError> {
-        self.list_sends()?;
+        self.read_ledger()?;
         self.update_sends(Duration::MAX, move |sends| sends.withdraw_send(transaction_id)).await
+    }
+
+    /// Stores the transaction with `bytes` although it is withdrawn, without using the network. The next `send` or sync
+    /// transmits it. Fails while the state file is corrupt or full.
+    pub async fn resume_send(&self, bytes: &[u8]) -> Result<SentPayment, ClientError> {
+        let transaction = Transaction(bytes.to_vec());
+        transaction.check_size().map_err(ClientError::Transaction)?;
+        self.read_ledger()?;
+        let resume = move |sends: &mut Sends| sends.resume_send(transaction.compute_id(), &transaction.0);
+        Ok(self.update_sends(Duration::MAX, resume).await??)
     }
 
     /// Applies `update` in memory, whether or not the state file is usable. The next write stores the change.
@@ -119,7 +106,8 @@ impl Client {
             return self.update_sends_blocking(deadline, update);
         };
         let wait_deadline = self.compute_wait_deadline(deadline);
-        run_write(move || state_file.update_sends(wait_deadline, update)).await
+        run_write(move || state_file.update_contents(wait_deadline, |_, ledger| update(&mut ledger.sends)))
+            .await
     }
 
     /// Like [`Self::update_sends`], for a change whose result no cancellation may discard.
@@ -129,17 +117,10 @@ impl Client {
         update: impl Fn(&mut Sends) -> R,
     ) -> Result<R, ClientError> {
         match &self.state_file {
-            Some(state_file) => state_file.update_sends(self.compute_wait_deadline(deadline), update),
+            Some(file) => file
+                .update_contents(self.compute_wait_deadline(deadline), |_, ledger| update(&mut ledger.sends)),
             None => Ok(self.stage_update(|ledger| update(&mut ledger.sends))),
         }
-    }
-
-    /// Returns the stored notice of a corruption. The call must return it without awaiting anything. If the notice
-    /// cannot be erased, the next call repeats it.
-    pub(super) fn take_state_recovery(&self, deadline: Duration) -> Option<String> {
-        let state_recovery = self.stage_update(|ledger| ledger.sends.state_recovery.clone())?;
-        let _ = self.update_sends_blocking(deadline, |sends| sends.state_recovery = None);
-        Some(state_recovery)
     }
 
     /// Moves the sends to the `verified` chain of a sync that began with `stored`, unless another process has
@@ -156,13 +137,13 @@ impl Client {
             {
                 let ancestor =
                     stored.filter(|_| verified.stored_tip_relation() == Some(StoredTipRelation::Extended));
-                ledger.replace_chain(Some(verified.chain()), ancestor.map(|stored| stored.proof.tip().hash));
+                ledger.replace_chain(verified.chain(), ancestor.map(|stored| stored.proof.tip().hash));
                 let is_above_tip = |send: &&mut StoredSend| {
                     send.unchecked_block.is_some_and(|block| block.height > verified.tip().height)
                 };
                 ledger.sends.iter_mut().filter(is_above_tip).for_each(StoredSend::record_orphaning);
             }
-            let active_sends = ledger.sends.iter().filter(|send| send.is_active());
+            let active_sends = ledger.sends.iter().filter(|send| !send.payment.is_stable);
             active_sends.map(|send| (send.payment.id, send.get_last_block())).collect()
         })
     }
@@ -210,7 +191,7 @@ impl Client {
             .map(|payment| payment.id)
             .collect();
         if let Some(verified) = verified {
-            ledger.replace_chain(Some(verified.chain()), None);
+            ledger.replace_chain(verified.chain(), None);
         }
         ledger.sends.iter().map(|send| send.payment).filter(|payment| ids.contains(&payment.id)).collect()
     }
@@ -244,15 +225,12 @@ fn apply_search_results(send: &mut StoredSend, search_results: &SearchResults) {
         found.block.height <= search_results.stable_height
             && found.confirmation_count >= search_results.stable_confirmation_count
     });
-    send.discard_deadline.take_if(|_| block.is_some());
+    send.is_unreported = sent.is_stable;
 }
 
 /// Records an attempt of each due send, those with the fewest attempts first, and returns their offer.
 fn begin_resends(sends: &mut Sends, unix_time: u64) -> Option<Offer> {
-    let mut due: Vec<_> = sends
-        .iter_mut()
-        .filter(|send| send.is_resend_due(unix_time) && !send.is_discardable(unix_time))
-        .collect();
+    let mut due: Vec<_> = sends.iter_mut().filter(|send| send.is_resend_due(unix_time)).collect();
     due.sort_by_key(|send| send.backoff_step);
     let (mut transactions, mut byte_count, mut awaits_every_peer) = (Vec::new(), 0, false);
     for send in due.into_iter().take(MAXIMUM_RESEND_COUNT) {
@@ -273,17 +251,6 @@ impl Queries<'_> {
         let (client, unix_time) = (self.client, self.client.get_unix_time());
         if client.get_time() >= self.deadline {
             return Ok(());
-        }
-        let is_blocked =
-            move |send: &StoredSend| send.is_discardable(unix_time) && send.is_resend_due(unix_time);
-        if client.defer_update(changes, |ledger| ledger.sends.iter().any(is_blocked)) {
-            let retain_sends = move |sends: &mut Sends| {
-                sends
-                    .iter_mut()
-                    .filter(|send| is_blocked(send))
-                    .for_each(|send| send.discard_deadline = None);
-            };
-            let _ = client.update_sends(self.deadline, retain_sends).await;
         }
         let offer = client.stage_update(|ledger| {
             let offer =

@@ -6,13 +6,14 @@ mod send;
 use std::time::Duration;
 
 pub use payment::{
-    BlockCheck, BlockId, BlockStatus, BlocksReport, Confirmation, FollowUpdate, Payment, PaymentEvent,
+    BlockCheck, BlockStatus, BlocksReport, Confirmation, FollowUpdate, Payment, PaymentEvent,
     PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport,
 };
 use rand::Rng;
-pub use send::{Refusal, SendReport, SendStatus, SentPayment};
+pub use send::{Refusal, SendReport};
 use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
+pub use superblock_client_core::state::{BlockId, Reorg, SendStatus, SentPayment};
 use superblock_client_core::sync::{
     Endpoint, ForkReport, PeerOutcome, PeerReport, SyncOutcome, UndecidedReason,
 };
@@ -38,20 +39,23 @@ pub struct VerifiedTip {
     pub tip_timestamp: u64,
     /// The block k deep, or a deeper one after a steep fall of the difficulty.
     pub stable_tip: BlockReference,
-    /// The tip that this client returned last, or else the one that was stored when it opened.
+    /// The tip that this client returned last, or else the last that a result had shown when it opened. After a
+    /// reorg, it is the orphaned tip.
     pub previous_tip: Option<BlockReference>,
     /// Set if the chain no longer contains `previous_tip`.
     pub reorg: Option<Reorg>,
 }
 
-/// Tells the wallet to confirm again every payment in a block above `common_block`. It is reported once, so a
-/// crash can lose it: after a restart, pass the stored blocks to `check_blocks`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Reorg {
-    /// The earlier tip.
-    pub orphaned_tip: BlockReference,
-    /// A block that both chains contain, not necessarily the last one.
-    pub common_block: BlockReference,
+/// The last verified tip, as the state has it. The network may since have replaced it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct StoredTip {
+    /// The newest block.
+    pub tip: BlockReference,
+    /// The Unix time that the miner of `tip` stated.
+    pub tip_timestamp: u64,
+    /// The time since `tip_timestamp` by this device's clock, or zero if that is in the future.
+    pub age: Duration,
 }
 
 /// What carried the claims of a sync.
@@ -104,7 +108,7 @@ pub struct SyncReport {
     /// After a refusal that a later call can overcome, the randomized time to wait before that call.
     pub retry_after: Option<Duration>,
     /// The stored sends that this call checked: those that were not stable, or that a reorg reached. It also has
-    /// those that became stable after the client was opened, until a call has returned them.
+    /// each stable one that this client has not returned, unless a result had shown it before the client opened.
     pub sends: Vec<SentPayment>,
     /// `None` if no peer answered.
     pub carrier: Option<Carrier>,

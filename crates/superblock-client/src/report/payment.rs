@@ -1,9 +1,9 @@
 //! The results of the calls about payments and blocks.
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Serialize, Serializer};
 use superblock_chain::{BlockReference, Hash};
 
-use super::SyncReport;
+use super::{BlockId, SyncReport};
 
 /// A transaction that is proved to be in the verified chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,21 +174,6 @@ pub struct PaymentsReport {
     pub payments: Vec<Payment>,
     /// The sync that the payments refer to, with the costs of the whole call.
     pub sync: SyncReport,
-}
-
-/// What a wallet stores of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BlockId {
-    /// The block's height.
-    pub height: u64,
-    /// The block's hash.
-    pub hash: Hash,
-}
-
-impl From<BlockReference> for BlockId {
-    fn from(BlockReference { height, hash, .. }: BlockReference) -> Self {
-        Self { height, hash }
-    }
 }
 
 /// Whether the verified chain contains a block.

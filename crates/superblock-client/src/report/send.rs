@@ -2,55 +2,11 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Serialize, Serializer};
 use superblock_chain::Hash;
 use superblock_wire::{PeerAddress, SendRefusal};
 
-use crate::{BlockId, NetworkFailure};
-
-/// What the wallet knows about a transaction that the app gave to [`Client::send`](crate::Client::send).
-// The state file stores a variant's position, so a new one goes last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum SendStatus {
-    /// It never left the device, and the wallet has discarded it. Only this status rules out that it is mined.
-    NotSent,
-    /// It may have left the device, but no peer says that it has it. Or its block has not been checked since a reorg.
-    Unknown,
-    /// A peer says that it has it, which nothing proves. Or its block shows too little work for one confirmation.
-    Pending,
-    /// It is proved to be in the verified chain.
-    Confirmed,
-    /// The verified chain has replaced its block, and no peer has been seen with it since.
-    Orphaned,
-}
-
-/// One stored send. It is resent while it has no block.
-// The state file stores these fields, so a change needs a new format version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[non_exhaustive]
-pub struct SentPayment {
-    /// The transaction id.
-    pub id: Hash,
-    /// The last status that a call found. Never [`SendStatus::NotSent`].
-    pub status: SendStatus,
-    /// The block that is proved to contain it.
-    pub block: Option<BlockId>,
-    /// As in [`Confirmation`](crate::Confirmation). Set exactly if `status` is [`SendStatus::Confirmed`].
-    pub confirmation_count: Option<u64>,
-    /// Whether `block` is at or below the stable tip, with at least k confirmations. It is then checked and counted
-    /// again only after a reorg that deep.
-    pub is_stable: bool,
-    /// The number of times that the wallet has tried to send it.
-    pub attempt_count: u32,
-}
-
-impl SentPayment {
-    pub(crate) fn new(id: Hash) -> Self {
-        let status = SendStatus::Unknown;
-        Self { id, status, block: None, confirmation_count: None, is_stable: false, attempt_count: 0 }
-    }
-}
+use crate::{NetworkFailure, SendStatus};
 
 /// One peer's refusal of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,7 +28,9 @@ pub struct SendReport {
     pub id: Hash,
     /// The transaction's status after this attempt and all stored ones. It is confirmed if the last sync proved that.
     pub status: SendStatus,
-    /// If no peer accepted it, the randomized time to wait before the next call.
+    /// Whether it is withdrawn. It is then not stored, and is not transmitted until `resume_send`.
+    pub is_withdrawn: bool,
+    /// If no peer accepted it and it is not withdrawn, the randomized time to wait before the next call.
     pub retry_after: Option<Duration>,
     /// Set, with the cause, if the state file was corrupt and has been replaced.
     pub state_recovery: Option<String>,
@@ -99,6 +57,7 @@ impl SendReport {
         Self {
             id,
             status: SendStatus::Unknown,
+            is_withdrawn: false,
             retry_after: None,
             state_recovery: None,
             save_error: None,
@@ -123,6 +82,7 @@ struct RefusalJson<'a> {
 struct SendJson<'a> {
     status: &'static str,
     payment_status: SendStatus,
+    is_withdrawn: bool,
     retry_after_ms: Option<u64>,
     state_recovery: &'a Option<String>,
     save_error: &'a Option<String>,
@@ -149,6 +109,7 @@ impl Serialize for SendReport {
                 _ => "unknown",
             },
             payment_status: self.status,
+            is_withdrawn: self.is_withdrawn,
             retry_after_ms: self.retry_after.map(|delay| delay.as_millis() as u64),
             state_recovery: &self.state_recovery,
             save_error: &self.save_error,

@@ -1,103 +1,40 @@
-//! What a client keeps between syncs.
+//! Loads and stores the state, whose logic is in [`superblock_client_core::state`].
 
-mod chain_fields;
-mod evicted_ids;
-mod file;
-mod format;
-mod ledger;
-mod migration;
-mod replacement;
-mod send_record;
-mod sends;
+mod file_storage;
+mod store;
 
-use std::path::Path;
+use std::{io, path::Path};
 
-pub(crate) use file::{FileContents, StateFile};
-pub(crate) use ledger::{LedgerChanges, SendLedger};
-pub(crate) use sends::{Sends, StoredSend};
-use serde::{Deserialize, Serialize};
-use superblock_chain::{Consensus, Hash};
-use superblock_client_core::{peers::PeerMemory, sync::StoredChain};
-use superblock_wire::{NetworkFile, SignedPeerList, SigningKey};
+pub(crate) use store::{FileContents, StateFile};
+use superblock_chain::Consensus;
+pub(crate) use superblock_client_core::state::{
+    LedgerChanges, ListPublisher, SendLedger, Sends, SignedList, State, StoredSend, TipNotice,
+};
+use superblock_client_core::sync::StoredChain;
 
 use crate::ClientError;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct State {
-    pub(crate) chain: Option<StoredChain>,
-    pub(crate) peer_memory: PeerMemory,
-    pub(crate) peer_list: Option<SignedList>,
-    /// Whether the last sync that sent datagrams was verified although none was answered.
-    pub(crate) is_udp_blocked: bool,
+/// One byte string that several processes share. Any of them can be suspended or killed at any time, so no call may
+/// wait for another process.
+pub(crate) trait Storage: Send + Sync {
+    /// Returns `None` if nothing is stored.
+    fn load(&self) -> io::Result<Option<Vec<u8>>>;
+
+    /// Stores `bytes` atomically and durably if [`Self::load`] would return `expected`. Otherwise, and possibly during
+    /// another swap, it returns false and changes nothing. After an error, either version may be stored.
+    fn compare_and_swap(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool>;
+
+    /// Keeps a copy of the stored bytes if they are still `corrupt_bytes`. They may be other data, named by mistake.
+    fn back_up_corruption(&self, corrupt_bytes: &[u8]) -> io::Result<()>;
 }
 
-/// A signed list as it was received. Each use verifies it, because the network file's publisher can change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SignedList {
-    pub(crate) version: u64,
-    pub(crate) bytes: Vec<u8>,
-}
-
-impl SignedList {
-    /// Returns the number of rotations since `publisher`, or `None` if the list does not verify, and then the version.
-    /// A list of a retired key never replaces one of its successor, whatever its version.
-    fn get_rank(&self, publisher: Option<ListPublisher>) -> (Option<usize>, u64) {
-        let rotation_count = SignedPeerList::parse(&self.bytes).ok().and_then(|list| {
-            let Some(ListPublisher { genesis_hash, key }) = publisher else {
-                return Some(list.rotations().len());
-            };
-            list.verify_any_format(&genesis_hash, &key).ok()?;
-            Some(list.list_publishers().iter().rev().position(|signer| *signer == key).unwrap_or(0))
-        });
-        (rotation_count, self.version)
-    }
-}
-
-/// The publisher of a network file, with the network for which it signs.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct ListPublisher {
-    genesis_hash: Hash,
-    key: SigningKey,
-}
-
-impl ListPublisher {
-    pub(crate) fn from_network(network: &NetworkFile) -> Option<Self> {
-        Some(Self { genesis_hash: network.genesis_hash(), key: network.publisher? })
-    }
-}
-
-/// Takes `theirs` if only it differs from `base`. If both differ, `ours` remains.
-fn merge_field<T: Clone + PartialEq>(ours: &mut T, base: &T, theirs: &T) {
-    if ours == base {
-        ours.clone_from(theirs);
-    }
-}
-
-impl State {
-    /// Takes the changes that other processes made to the file between `base` and `current`, but no
-    /// lighter chain and no older list. What the file held before, only a sync of this client replaces.
-    pub(crate) fn merge_changes(&mut self, base: &Self, current: &Self, publisher: Option<ListPublisher>) {
-        let get_work = |state: &Self| state.chain.as_ref().map(|chain| chain.shown_work);
-        let get_rank = |state: &Self| state.peer_list.as_ref().map(|list| list.get_rank(publisher));
-        let is_heavier = get_work(current) > get_work(self)
-            || (get_work(current) == get_work(self) && self.chain == base.chain);
-        if current.chain != base.chain && is_heavier {
-            self.chain.clone_from(&current.chain);
-        }
-        if current.peer_list != base.peer_list && get_rank(current) > get_rank(self) {
-            self.peer_list.clone_from(&current.peer_list);
-        }
-        merge_field(&mut self.peer_memory, &base.peer_memory, &current.peer_memory);
-        merge_field(&mut self.is_udp_blocked, &base.is_udp_blocked, &current.is_udp_blocked);
-    }
-}
-
-/// Stores `chain` at `path` as if a client had adopted it, unless the file holds a heavier chain.
+/// Stores `chain` at `path` as if a client had adopted and reported it, unless the file holds a heavier chain.
 /// No later sync adopts less work, so `chain` must come from a trusted source.
 pub fn import_chain(path: &Path, consensus: &Consensus, chain: StoredChain) -> Result<(), ClientError> {
-    let state = State { chain: Some(chain), ..State::default() };
-    StateFile::open(path, consensus.clone(), None)?.save_state(state, &State::default(), None).map(drop)
+    StateFile::open(path, consensus.clone(), None)?.update_contents(None, |state, ledger| {
+        if !ledger.is_heavier_than(Some(&chain)) {
+            ledger.replace_chain(&chain, None);
+            (state.chain, ledger.tip_notice) = (Some(chain.clone()), None);
+        }
+    })
 }
-
-#[cfg(test)]
-mod tests;

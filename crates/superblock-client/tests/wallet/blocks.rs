@@ -71,22 +71,6 @@ async fn clients_that_share_a_state_file_do_not_invalidate_each_others_payments(
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_file_lock_is_held_while_a_call_waits_for_a_peer() {
-    let network = TestNetwork::new(8);
-    let client = network.open_client();
-    expect_verified(&client).await;
-    let lock_path = network.get_state_path().with_added_extension("lock");
-    network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
-    network.set_behavior(move |_| match fs4::FileExt::try_lock(&std::fs::File::open(&lock_path).unwrap()) {
-        Ok(()) => Reaction::Answer,
-        Err(_) => Reaction::Disconnect,
-    });
-    let report = client.confirm(build_transaction("main", 1001).compute_id(), TIMEOUT).await.unwrap();
-    assert!(report.confirmation.is_some());
-    assert_eq!(client.send(b"payment", TIMEOUT).await.unwrap().accepted_peer_count, 8);
-}
-
-#[tokio::test(start_paused = true)]
 async fn block_above_the_verified_tip_is_unknown_until_the_chain_reaches_its_height() {
     let network = TestNetwork::new(8);
     let blocks = ["main", "orphan"]

@@ -10,6 +10,7 @@ mod many_payments;
 mod mock_peer;
 mod names;
 mod network_failure;
+mod notices;
 mod payment;
 mod peer_list;
 mod peers;

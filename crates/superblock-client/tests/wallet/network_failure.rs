@@ -123,7 +123,7 @@ async fn app_learns_within_six_seconds_that_all_packets_are_dropped() {
     assert_eq!(client.sync(TIMEOUT).await.unwrap().network_failure, Some(NetworkFailure::NoNetwork));
     let (failure, delay) = failures.try_recv().unwrap();
     assert_eq!((failure, delay.as_secs()), (NetworkFailure::NoNetwork, 5));
-    let report = client.send(b"payment", TIMEOUT).await.unwrap();
+    let report = send_first_attempt(&client, b"payment", TIMEOUT).await.unwrap();
     assert_eq!(
         (report.status, report.network_failure, report.elapsed.as_secs()),
         (SendStatus::NotSent, Some(failure), 5)

@@ -1,8 +1,9 @@
-//! A state file that returns keeps its resends, and undoes no withdrawal.
+//! A state file that returns keeps its resends, and undoes no withdrawal of an open client.
 
 use std::{fs, time::Duration};
 
 use futures_util::FutureExt;
+use superblock_client::compute_transaction_id;
 use tokio::time::sleep;
 
 use crate::{send::count_holders, stored_sends::clear_pools, support::*};
@@ -27,40 +28,56 @@ async fn state_that_was_missing_during_a_read_keeps_its_resends() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeated_restores_do_not_revive_a_withdrawn_send() {
+async fn open_client_keeps_a_withdrawal_through_repeated_restores() {
     // After a deletion, the state lacks the send that the app withdraws.
     for is_deleted in [false, true] {
         let network = TestNetwork::new(8);
-        let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
+        let [id, other_id] = [PAYMENT, b"other"].map(compute_transaction_id);
+        for bytes in [PAYMENT, b"other"] {
+            let _ = network.open_client().send(bytes, TIMEOUT).await.unwrap();
+        }
         let older_state = fs::read(network.get_state_path()).unwrap();
         if is_deleted {
             fs::remove_file(network.get_state_path()).unwrap();
         }
-        assert_eq!(network.open_client().withdraw_send(id).await.unwrap().is_none(), is_deleted);
-        clear_pools(&network);
+        let app = network.open_client();
+        assert_eq!(app.withdraw_send(id).await.unwrap().is_none(), is_deleted);
         for restore_index in 0..3 {
+            clear_pools(&network);
             fs::write(network.get_state_path(), &older_state).unwrap();
             sleep(Duration::from_secs(100)).await;
-            let report = network.open_client().sync(TIMEOUT).await.unwrap();
-            let actual = (count_holders(&network, PAYMENT), report.state_recovery.is_some());
-            assert_eq!(actual, (0, true), "is_deleted is {is_deleted}, restore_index is {restore_index}");
+            let report = app.sync(TIMEOUT).await.unwrap();
+            let actual = (
+                [PAYMENT, b"other"].map(|bytes| count_holders(&network, bytes)),
+                report.state_recovery.is_some(),
+            );
+            assert_eq!(
+                actual,
+                ([0, 8], true),
+                "is_deleted is {is_deleted}, restore_index is {restore_index}"
+            );
         }
         // A send that is not listed is not resent after a reorg either.
-        assert_eq!(network.open_client().list_sends().unwrap(), []);
+        assert_eq!(
+            Vec::from_iter(network.open_client().list_sends().unwrap().iter().map(|send| send.id)),
+            [other_id]
+        );
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn restore_that_loses_the_repeat_of_a_withdrawn_send_is_reported() {
-    for is_repeated in [false, true] {
+async fn open_client_reports_a_restore_that_loses_a_resumption() {
+    for is_resumed in [false, true] {
         let network = TestNetwork::new(8);
-        let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
-        network.open_client().withdraw_send(id).await.unwrap().unwrap();
+        let app = network.open_client();
+        let id = app.send(PAYMENT, TIMEOUT).await.unwrap().id;
+        app.withdraw_send(id).await.unwrap().unwrap();
         let older_state = fs::read(network.get_state_path()).unwrap();
-        if is_repeated {
-            let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+        if is_resumed {
+            network.open_client().resume_send(PAYMENT).await.unwrap();
         }
+        expect_verified(&app).await;
         fs::write(network.get_state_path(), older_state).unwrap();
-        assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some(), is_repeated);
+        assert_eq!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some(), is_resumed);
     }
 }

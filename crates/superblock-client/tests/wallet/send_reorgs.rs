@@ -231,8 +231,7 @@ async fn version_3_opens_with_every_send_and_its_falsely_stable_one_is_corrected
     let holder_counts =
         [1001, TIP_HEIGHT + 5].map(|height| count_holders(&network, &build_transaction("main", height).0));
     assert_eq!(holder_counts, [0, 8]);
-    assert_eq!(network.open_client().send(b"withdrawn", Duration::ZERO).await.unwrap().status, Unknown);
-    // Version 3 does not show whether it has lost a send.
+    assert!(network.open_client().send(b"withdrawn", Duration::ZERO).await.unwrap().is_withdrawn);
     assert_eq!(network.open_client().send(b"new", Duration::ZERO).await.unwrap().status, Unknown);
 }
 
@@ -286,6 +285,8 @@ async fn confirmed_send_of_a_lost_state_is_resent_after_a_reorg_unless_it_was_wi
             if is_withdrawn {
                 let id = app.list_sends().unwrap()[0].id;
                 network.open_client().withdraw_send(id).await.unwrap().unwrap();
+                // No trace remains of a withdrawal that the app has not read.
+                app.list_sends().unwrap();
             }
             contents.map_or_else(|| fs::remove_file(&path), |contents| fs::write(&path, contents)).unwrap();
             if is_replaced {

@@ -1,9 +1,9 @@
 //! A send is never lost, and never said to be unsent, whatever happens to the state file.
 
-use std::{fs, time::Duration};
+use std::{fs, future::pending, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::join_all};
-use superblock_client::{Client, ClientOptions, SendStatus::*, compute_transaction_id};
+use superblock_client::{Client, ClientOptions, SendOptions, SendStatus::*, compute_transaction_id};
 use superblock_wire::Request;
 use tokio::time::sleep;
 
@@ -35,8 +35,9 @@ async fn repeat_of_a_send_that_has_left_is_no_error_although_the_state_cannot_be
         network.set_state_writable(false);
         assert_ne!(client.send(PAYMENT, Duration::ZERO).await.unwrap().status, NotSent);
         let report = client.send(PAYMENT, TIMEOUT).await.unwrap();
-        assert_eq!((report.status, count_holders(&network, PAYMENT)), (Pending, 8));
-        assert!(serde_json::to_value(report).unwrap()["save_error"].is_string());
+        let expected = if is_withdrawn { (Unknown, 0) } else { (Pending, 8) };
+        assert_eq!((report.status, count_holders(&network, PAYMENT)), expected);
+        assert_eq!(serde_json::to_value(report).unwrap()["save_error"].is_string(), !is_withdrawn);
     }
 }
 
@@ -48,14 +49,19 @@ async fn evicted_send_is_never_reported_as_not_sent() {
     client.withdraw_send(id).await.unwrap();
     let mut results = Vec::new();
     for index in 0..129 {
-        results.push(client.send(&[index; 16 * 1024], TIMEOUT).await.map(|report| report.id));
+        results.push(send_first_attempt(&client, &[index; 16 * 1024], TIMEOUT).await.map(|report| report.id));
     }
-    // The state is full of unstable sends, which is an error only for a new transaction.
+    // The state is full of unstable sends, which is an error only for a first attempt.
     assert!(results[127].is_ok() && results[128].is_err());
+    let report = client.send(b"other", TIMEOUT).await.unwrap();
+    assert_eq!(
+        (report.status, report.save_error.is_some(), count_holders(&network, b"other")),
+        (Unknown, true, 0)
+    );
     assert_eq!(network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap().status, Unknown);
     client.withdraw_send(*results[0].as_ref().unwrap()).await.unwrap();
     assert_eq!(network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap().status, Unknown);
-    assert_eq!(client.send(b"new", Duration::ZERO).await.unwrap().status, NotSent);
+    assert_eq!(send_first_attempt(&client, b"new", Duration::ZERO).await.unwrap().status, NotSent);
 }
 
 #[tokio::test(start_paused = true)]
@@ -125,18 +131,11 @@ async fn concurrent_sends_of_several_clients_are_all_stored() {
     let network = TestNetwork::new(1);
     let clients = [(); 3].map(|()| network.open_client());
     let transactions: Vec<_> = (0..300_u32).map(|index| index.to_le_bytes().repeat(250)).collect();
-    let sends =
-        transactions.iter().zip(clients.iter().cycle()).map(|(bytes, client)| client.send(bytes, TIMEOUT));
+    let sends = transactions.iter().zip(clients.iter().cycle()).map(|(bytes, client)| {
+        client.send_with_options(bytes, TIMEOUT, SendOptions { is_first_attempt: bytes[0] % 2 == 0 })
+    });
     assert!(join_all(sends).await.into_iter().all(|result| result.unwrap().status == Pending));
     assert_eq!(network.open_client().list_sends().unwrap().len(), transactions.len());
-}
-
-#[tokio::test(start_paused = true)]
-async fn lock_of_a_suspended_process_does_not_fail_a_send() {
-    let network = TestNetwork::new(8);
-    let _lock = network.lock_state();
-    assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
-    expect_verified(&network.open_client()).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -186,12 +185,14 @@ async fn open_client_does_not_restore_a_send_that_another_one_has_reported_as_no
         let network = TestNetwork::new(8);
         let (app, extension) = (network.open_client(), network.open_client());
         network.set_round_trip(Duration::from_secs(1));
-        let (report, ()) = tokio::join!(extension.send(PAYMENT, Duration::from_millis(500)), async {
-            sleep(Duration::from_millis(100)).await;
-            assert_eq!(app.list_sends().unwrap().len(), 1);
-        });
+        let (report, ()) =
+            tokio::join!(send_first_attempt(&extension, PAYMENT, Duration::from_millis(500)), async {
+                sleep(Duration::from_millis(100)).await;
+                assert_eq!(app.list_sends().unwrap(), []);
+            });
         assert_eq!(report.unwrap().status, NotSent);
         network.set_round_trip(Duration::ZERO);
+        expect_verified(&network.open_client()).await;
         if is_deleted {
             fs::remove_file(network.get_state_path())
         } else {
@@ -257,50 +258,34 @@ async fn corruption_is_reported_after_a_sync_that_was_suspended_and_then_cancell
 }
 
 #[tokio::test(start_paused = true)]
-async fn cancelled_send_is_resent_after_its_timeout_although_the_state_cannot_be_saved() {
+async fn cancelled_first_attempt_is_resent_although_the_state_cannot_be_saved() {
     let network = TestNetwork::new(8);
     network.set_round_trip(Duration::from_millis(100));
     let client = network.open_client();
-    tokio::time::timeout(Duration::from_millis(50), client.send(PAYMENT, TIMEOUT)).await.unwrap_err();
+    tokio::time::timeout(Duration::from_millis(50), send_first_attempt(&client, PAYMENT, TIMEOUT))
+        .await
+        .unwrap_err();
     network.set_state_writable(false);
-    // Until then, its first attempt could still be running in another process, and return "not sent".
-    for expected_count in [0, 8] {
-        sleep(Duration::from_secs(30)).await;
-        assert!(network.open_client().sync(TIMEOUT).await.unwrap().result.is_ok());
-        assert_eq!(count_holders(&network, PAYMENT), expected_count);
-    }
+    sleep(Duration::from_secs(2)).await;
+    assert!(network.open_client().sync(TIMEOUT).await.unwrap().result.is_ok());
+    assert_eq!(count_holders(&network, PAYMENT), 8);
 }
 
 #[tokio::test(start_paused = true)]
-async fn send_that_outlasts_its_timeout_is_not_discarded() {
+async fn no_other_process_transmits_a_first_attempt_that_outlasts_its_timeout() {
     let network = TestNetwork::new(8);
-    network.set_behavior(|_| Reaction::Ignore);
-    let client =
-        network.open_with_options(ClientOptions { is_timeout_strict: true, ..network.build_options() });
-    let (report, ()) = tokio::join!(client.send(PAYMENT, TIMEOUT), async {
+    let mut options = ClientOptions { is_timeout_strict: true, ..network.build_options() };
+    options.environment.dialer = Some(Arc::new(|_| Box::pin(pending())));
+    let client = network.open_with_options(options);
+    let (report, ()) = tokio::join!(send_first_attempt(&client, PAYMENT, TIMEOUT), async {
         sleep(Duration::from_secs(1)).await;
         network.clock.suspend_for(100);
+        expect_verified(&network.open_client()).await;
     });
-    assert_eq!((report.unwrap().status, client.list_sends().unwrap().len()), (Unknown, 1));
-}
-
-#[tokio::test(start_paused = true)]
-async fn strict_timeout_ends_the_wait_for_another_writer() {
-    // The tag of a state without sends, and the empty lock file of an earlier release, whose state may have held the send.
-    for record in [&[1][..], &[]] {
-        let network = TestNetwork::new(8);
-        let mut lock = network.lock_state();
-        std::io::Write::write_all(&mut lock, record).unwrap();
-        let client =
-            network.open_with_options(ClientOptions { is_timeout_strict: true, ..network.build_options() });
-        let report = client.sync(Duration::from_millis(100)).await.unwrap();
-        assert!(report.result.is_ok() && report.save_error.unwrap().contains("timeout"));
-        let result = client.send(PAYMENT, Duration::from_millis(100)).await;
-        let summary = result.ok().map(|report| (report.status, report.save_error.is_some()));
-        assert_eq!(summary, record.is_empty().then_some((Unknown, true)));
-        assert_eq!(count_holders(&network, PAYMENT), 0);
-        assert_eq!(client.list_sends().unwrap(), []);
-    }
+    assert_eq!(
+        (report.unwrap().status, client.list_sends().unwrap(), count_holders(&network, PAYMENT)),
+        (NotSent, Vec::new(), 0)
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -315,7 +300,6 @@ async fn open_client_never_reports_a_send_of_a_deleted_state_as_not_sent() {
             app.list_sends().unwrap();
         }
         fs::remove_file(network.get_state_path()).unwrap();
-        fs::remove_file(network.get_state_path().with_added_extension("lock")).unwrap();
         if is_recreated {
             expect_verified(&network.open_client()).await;
             assert_eq!(app.list_sends().unwrap().len(), 1);
@@ -327,21 +311,6 @@ async fn open_client_never_reports_a_send_of_a_deleted_state_as_not_sent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_client_detects_the_deletion_of_a_state_that_has_held_a_send() {
-    for (has_send, expected_status) in [(false, NotSent), (true, Unknown)] {
-        let network = TestNetwork::new(8);
-        expect_verified(&network.open_client()).await;
-        if has_send {
-            let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
-        }
-        fs::remove_file(network.get_state_path()).unwrap();
-        assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some(), has_send);
-        let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
-        assert_eq!((report.status, report.state_recovery), (expected_status, None));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn new_client_never_reports_an_accepted_send_as_not_sent_after_an_older_state_is_restored() {
     let network = TestNetwork::new(8);
     assert_eq!(network.open_client().send(b"earlier", TIMEOUT).await.unwrap().status, Pending);
@@ -349,39 +318,35 @@ async fn new_client_never_reports_an_accepted_send_as_not_sent_after_an_older_st
     assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
     assert_ne!(count_holders(&network, PAYMENT), 0);
     assert_eq!(network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap().status, Pending);
-    // The lock file stays current, so it shows that the state file is older.
     fs::write(network.get_state_path(), older_state).unwrap();
     let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
     assert_ne!(report.status, NotSent, "W24: an accepted send was reported as not_sent");
-    assert!(report.state_recovery.unwrap().contains("older copy"));
     expect_verified(&network.open_client()).await;
 }
 
-/// Returns a function that restores the present state and lock file with their modification times. Its argument says
-/// whether it creates new files.
-fn back_up_files(network: &TestNetwork) -> impl Fn(bool) + use<> {
-    let files = [network.get_state_path(), network.get_state_path().with_added_extension("lock")]
-        .map(|path| (fs::read(&path).unwrap(), fs::metadata(&path).unwrap().modified().unwrap(), path));
-    move |creates_files| {
-        for (bytes, time, path) in &files {
-            if creates_files {
-                fs::remove_file(path).unwrap();
-            }
-            fs::write(path, bytes).unwrap();
-            fs::File::options().write(true).open(path).unwrap().set_modified(*time).unwrap();
+/// Returns a function that restores the present state with its modification time. Its argument says whether it creates a
+/// new file.
+fn back_up_state(network: &TestNetwork) -> impl Fn(bool) + use<> {
+    let path = network.get_state_path();
+    let (bytes, time) = (fs::read(&path).unwrap(), fs::metadata(&path).unwrap().modified().unwrap());
+    move |creates_file| {
+        if creates_file {
+            fs::remove_file(&path).unwrap();
         }
+        fs::write(&path, &bytes).unwrap();
+        fs::File::options().write(true).open(&path).unwrap().set_modified(time).unwrap();
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeat_after_both_files_are_restored_permits_no_other_payment() {
-    for (creates_files, is_writable) in [(false, true), (true, true), (false, false)] {
+async fn repeat_after_a_restore_permits_no_other_payment() {
+    for (creates_file, is_writable) in [(false, true), (true, true), (false, false)] {
         let network = TestNetwork::new(8);
         let app = network.open_client();
         expect_verified(&app).await;
-        let restore_files = back_up_files(&network);
+        let restore_state = back_up_state(&network);
         assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
-        restore_files(creates_files);
+        restore_state(creates_file);
         if !is_writable {
             network.set_state_writable(false);
         }
@@ -393,62 +358,37 @@ async fn repeat_after_both_files_are_restored_permits_no_other_payment() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restored_files_do_not_revive_a_send_that_was_reported_as_not_sent() {
-    let network = TestNetwork::new(8);
-    network.set_round_trip(Duration::from_secs(1));
-    let client = network.open_client();
-    let (report, restore_files) = tokio::join!(client.send(PAYMENT, Duration::from_millis(500)), async {
-        sleep(Duration::from_millis(100)).await;
-        back_up_files(&network)
-    });
-    assert_eq!(report.unwrap().status, NotSent);
-    restore_files(true);
-    network.set_round_trip(Duration::ZERO);
-    for is_first in [true, false] {
-        sleep(Duration::from_secs(100)).await;
-        let report = network.open_client().sync(TIMEOUT).await.unwrap();
-        assert_eq!((count_holders(&network, PAYMENT), report.state_recovery.is_some()), (0, is_first));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn restored_state_resends_only_what_was_not_withdrawn_since() {
-    let network = TestNetwork::new(8);
-    let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
-    let _ = network.open_client().send(b"other", TIMEOUT).await.unwrap();
-    let older_state = fs::read(network.get_state_path()).unwrap();
-    network.open_client().withdraw_send(id).await.unwrap().unwrap();
-    fs::write(network.get_state_path(), older_state).unwrap();
-    clear_pools(&network);
-    sleep(Duration::from_secs(100)).await;
-    let report = network.open_client().sync(TIMEOUT).await.unwrap();
-    assert_eq!([PAYMENT, b"other"].map(|bytes| count_holders(&network, bytes)), [0, 8]);
-    assert!(report.state_recovery.is_some());
-}
-
-#[tokio::test(start_paused = true)]
-async fn send_stays_stored_if_older_files_are_restored_during_it() {
+async fn restored_state_does_not_revive_a_send_that_was_reported_as_not_sent() {
     let network = TestNetwork::new(8);
     let client = network.open_client();
     expect_verified(&client).await;
-    let restore_files = back_up_files(&network);
-    network.set_round_trip(Duration::from_millis(400));
-    let (report, ()) = tokio::join!(client.send(PAYMENT, TIMEOUT), async {
-        sleep(Duration::from_millis(100)).await;
-        restore_files(true);
-    });
-    assert_ne!(report.unwrap().status, NotSent);
-    assert_eq!(network.open_client().list_sends().unwrap().len(), 1);
+    network.set_round_trip(Duration::from_secs(1));
+    let (report, restore_state) =
+        tokio::join!(send_first_attempt(&client, PAYMENT, Duration::from_millis(500)), async {
+            sleep(Duration::from_millis(100)).await;
+            back_up_state(&network)
+        });
+    assert_eq!(report.unwrap().status, NotSent);
+    restore_state(true);
+    network.set_round_trip(Duration::ZERO);
+    sleep(Duration::from_secs(100)).await;
+    expect_verified(&network.open_client()).await;
+    assert_eq!(count_holders(&network, PAYMENT), 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn state_does_not_count_as_a_copy_after_its_lock_is_taken_from_a_suspended_process() {
+async fn send_stays_stored_if_an_older_state_is_restored_during_it() {
     let network = TestNetwork::new(8);
     let client = network.open_client();
-    let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
-    let lock = fs::File::open(network.get_state_path().with_added_extension("lock")).unwrap();
-    fs4::FileExt::lock(&lock).unwrap();
-    assert_eq!(client.send(b"new", Duration::ZERO).await.unwrap().status, NotSent);
+    expect_verified(&client).await;
+    let restore_state = back_up_state(&network);
+    network.set_round_trip(Duration::from_millis(400));
+    let (report, ()) = tokio::join!(client.send(PAYMENT, TIMEOUT), async {
+        sleep(Duration::from_millis(100)).await;
+        restore_state(true);
+    });
+    assert_ne!(report.unwrap().status, NotSent);
+    assert_eq!(network.open_client().list_sends().unwrap().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -475,13 +415,13 @@ async fn client_without_a_state_file_never_reports_not_sent() {
 
 /// The new client's inputs equal those of a new wallet.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "W24: an accepted send was reported as not_sent")]
-async fn new_client_never_reports_an_accepted_send_as_not_sent_after_both_files_are_deleted() {
+async fn new_client_never_reports_an_accepted_send_as_not_sent_after_the_state_is_deleted() {
     let network = TestNetwork::new(8);
     assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, Pending);
     fs::remove_dir_all(network.directory.path()).unwrap();
     let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
     assert_ne!(report.status, NotSent, "W24: an accepted send was reported as not_sent");
+    assert_eq!(network.open_client().list_sends().unwrap().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -497,16 +437,46 @@ async fn open_client_recreates_a_deleted_state_directory() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn first_poll_of_a_send_without_time_stores_it_although_its_write_has_ended() {
-    let network = TestNetwork::new(8);
-    // Without a state file, the write always ends within the first poll.
-    let client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
-    assert!(client.send(PAYMENT, Duration::ZERO).now_or_never().is_none());
-    assert_eq!(client.list_sends().unwrap().len(), 1);
+async fn first_attempt_that_is_cancelled_at_any_time_is_stored_once() {
+    for milliseconds in (0..300).step_by(50) {
+        let network = TestNetwork::new(8);
+        network.set_round_trip(Duration::from_millis(100));
+        let client = network.open_client();
+        let call = send_first_attempt(&client, PAYMENT, TIMEOUT);
+        tokio::time::timeout(Duration::from_millis(milliseconds), call).await.unwrap_err();
+        let [send] = network.open_client().list_sends().unwrap()[..] else { panic!("expected one send") };
+        assert_eq!((send.status, send.attempt_count), (Unknown, 1), "after {milliseconds} ms");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn open_client_keeps_a_cancelled_send_of_a_corrupt_state_if_no_call_can_have_discarded_it() {
+async fn only_a_resumption_undoes_a_withdrawal() {
+    for (is_stored, is_first_attempt) in [(false, false), (false, true), (true, false)] {
+        let network = TestNetwork::new(8);
+        let (app, extension) = (network.open_client(), network.open_client());
+        if is_stored {
+            let _ = app.send(PAYMENT, Duration::ZERO).await.unwrap();
+        }
+        let late_send = app.send_with_options(PAYMENT, TIMEOUT, SendOptions { is_first_attempt });
+        extension.withdraw_send(compute_transaction_id(PAYMENT)).await.unwrap();
+        let report = late_send.await.unwrap();
+        assert_eq!((report.status, report.is_withdrawn, report.retry_after), (Unknown, true, None), "W44");
+        assert!(app.send(PAYMENT, TIMEOUT).now_or_never().is_none_or(|result| result.unwrap().is_withdrawn));
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(
+            (app.sync(TIMEOUT).await.unwrap().sends, count_holders(&network, PAYMENT)),
+            (Vec::new(), 0)
+        );
+
+        assert_eq!(extension.resume_send(PAYMENT).await.unwrap().id, report.id);
+        expect_verified(&app).await;
+        assert_eq!(count_holders(&network, PAYMENT), 8);
+        assert!(!app.send(PAYMENT, TIMEOUT).await.unwrap().is_withdrawn);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_client_keeps_a_cancelled_send_of_a_corrupt_state() {
     for is_pending in [false, true] {
         let network = TestNetwork::new(8);
         let app = network.open_client();

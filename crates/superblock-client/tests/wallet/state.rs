@@ -1,9 +1,11 @@
 //! The state file.
 
-use std::{fs, time::Duration};
+use std::{fs, sync::atomic::Ordering, time::Duration};
 
 use sha2::{Digest, Sha256};
-use superblock_client::{Client, ClientError, ClientOptions, NetworkFile, SendStatus, import_chain};
+use superblock_client::{
+    Client, ClientError, ClientOptions, Clock, NetworkFile, SendStatus, compute_transaction_id, import_chain,
+};
 use superblock_client_core::sync::StoredChain;
 use superblock_net::StoredFile;
 
@@ -28,7 +30,7 @@ async fn version_1_opens() {
     assert_eq!(report.result.unwrap().previous_tip, Some(build_main_prover(TIP_HEIGHT).tip()));
     network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
     expect_verified(&network.open_client()).await;
-    assert_eq!(fs::read(network.get_state_path()).unwrap()[..5], *b"SBWS\x04");
+    assert_eq!(fs::read(network.get_state_path()).unwrap()[..5], *b"SBWS\x05");
 }
 
 #[tokio::test(start_paused = true)]
@@ -49,11 +51,63 @@ async fn state_of_a_release_without_stored_sends_never_reports_not_sent() {
     }
 }
 
+/// Written by release 0.4.0 after these sends: "stable", "withdrawn" with its withdrawal, "pending", "interrupted", and
+/// "killed", whose process was killed during its first attempt. Never regenerate it.
+const VERSION_4: &[u8] = include_bytes!("../fixtures/release-0.4.0.state");
+
+#[tokio::test(start_paused = true)]
+async fn version_4_opens_with_its_tip_its_sends_and_its_withdrawal() {
+    use SendStatus::*;
+    let network = TestNetwork::new(1);
+    fs::write(network.get_state_path(), VERSION_4).unwrap();
+    let expected_sends =
+        [("stable", Confirmed), ("pending", Pending), ("interrupted", Pending), ("killed", Unknown)]
+            .map(|(text, status)| (compute_transaction_id(text.as_bytes()), status, status == Confirmed, 1));
+    for expected_version in [4, 5] {
+        assert_eq!(fs::read(network.get_state_path()).unwrap()[4], expected_version);
+        let (network_bytes, path) =
+            (include_bytes!("../fixtures/release-0.4.0.toml"), network.get_state_path());
+        let client =
+            Client::open_with_network_bytes(network_bytes, Some(&path), network.build_options()).unwrap();
+        assert_eq!(client.get_stored_tip().unwrap().unwrap().tip.height, 1590);
+        let sends = client.list_sends().unwrap();
+        let summaries = sends.iter().map(|send| (send.id, send.status, send.is_stable, send.attempt_count));
+        assert_eq!(Vec::from_iter(summaries), expected_sends);
+        let report = client.send(b"withdrawn", Duration::ZERO).await.unwrap();
+        assert_eq!((report.is_withdrawn, report.state_recovery), (true, None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stored_tip_is_the_last_verified_one_with_its_age() {
+    let network = TestNetwork::new(8);
+    let memory_client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
+    let clients = [memory_client, network.open_client()];
+    assert!(clients.iter().all(|client| client.get_stored_tip().unwrap().is_none()));
+    let verified = expect_verified(&clients[0]).await;
+    expect_verified(&network.open_client()).await;
+    network.set_behavior(|_| Reaction::Ignore);
+    for client in &clients {
+        assert!(client.sync(TIMEOUT).await.unwrap().result.is_err());
+    }
+    let elapsed_seconds = network.clock.get_elapsed_time().as_secs();
+    for (offset_seconds, expected_seconds) in [(86_400, 86_400 + elapsed_seconds), (-3600, 0)] {
+        network.clock.offset_seconds.store(offset_seconds, Ordering::Relaxed);
+        for client in &clients {
+            let stored = client.get_stored_tip().unwrap().unwrap();
+            assert_eq!((stored.tip, stored.tip_timestamp), (verified.tip, verified.tip_timestamp));
+            assert_eq!(stored.age.as_secs(), expected_seconds);
+        }
+    }
+    fs::write(network.get_state_path(), "corrupt").unwrap();
+    assert!(matches!(clients[1].get_stored_tip(), Err(ClientError::StateCorrupt { .. })));
+}
+
 #[tokio::test(start_paused = true)]
 async fn newer_version_and_other_network_are_refused_and_kept() {
     let network = TestNetwork::new(8);
     let client = network.open_client();
-    let content = b"SBWS\x05any later layout";
+    let content = b"SBWS\x06any later layout";
     let newer_file = [&content[..], &Sha256::digest(content)].concat();
     fs::write(network.get_state_path(), &newer_file).unwrap();
     for error in [try_open(&network, network.network_file.clone()).err(), client.sync(TIMEOUT).await.err()] {
@@ -61,7 +115,7 @@ async fn newer_version_and_other_network_are_refused_and_kept() {
             error
                 .unwrap()
                 .to_string()
-                .ends_with("has format version 5, but this release reads only versions up to 4")
+                .ends_with("has format version 6, but this release reads only versions up to 5")
         );
     }
     assert_eq!(fs::read(network.get_state_path()).unwrap(), newer_file);
@@ -129,14 +183,6 @@ async fn failed_write_keeps_the_tip_and_the_floor_stays_in_memory() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sync_saves_its_tip_although_a_suspended_process_holds_the_lock() {
-    let network = TestNetwork::new(8);
-    let _lock = network.lock_state();
-    let tip = expect_verified(&network.open_client()).await.tip;
-    assert_eq!(expect_verified(&network.open_client()).await.previous_tip, Some(tip));
-}
-
-#[tokio::test(start_paused = true)]
 async fn slower_writer_keeps_the_heavier_chain() {
     let network = TestNetwork::new(8);
     let tip = expect_verified(&network.open_client()).await.tip;
@@ -175,20 +221,5 @@ async fn saved_file_keeps_its_symbolic_link_and_its_mode() {
         assert_eq!(expect_verified(&network.open_client()).await.previous_tip.unwrap().height, height - 1);
         assert_eq!(fs::metadata(&target).unwrap().permissions().mode() & 0o777, mode);
         assert!(network.get_state_path().is_symlink());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn deleted_state_of_an_earlier_release_never_reports_not_sent_while_its_lock_file_remains() {
-    for is_converted in [false, true] {
-        let network = TestNetwork::new(8);
-        fs::write(network.get_state_path(), VERSION_1).unwrap();
-        fs::write(network.get_state_path().with_added_extension("lock"), "").unwrap();
-        if is_converted {
-            expect_verified(&network.open_client()).await;
-        }
-        fs::remove_file(network.get_state_path()).unwrap();
-        let report = network.open_client().send(b"pay 5", Duration::ZERO).await.unwrap();
-        assert_eq!(report.status, SendStatus::Unknown, "is_converted is {is_converted}");
     }
 }

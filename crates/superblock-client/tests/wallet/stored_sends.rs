@@ -54,7 +54,9 @@ async fn send_is_not_sent_only_if_no_peer_can_have_it() {
     for milliseconds in (0..400).step_by(25) {
         let network = TestNetwork::new(8);
         network.set_round_trip(Duration::from_millis(100));
-        let report = network.open_client().send(PAYMENT, Duration::from_millis(milliseconds)).await.unwrap();
+        let report = send_first_attempt(&network.open_client(), PAYMENT, Duration::from_millis(milliseconds))
+            .await
+            .unwrap();
         sleep(MINUTE).await;
         let is_stored = !sync_sends(&network).await.is_empty();
         let json = serde_json::to_value(&report).unwrap();
@@ -79,10 +81,11 @@ async fn transaction_that_has_left_is_never_reported_as_not_sent() {
     let network = TestNetwork::new(8);
     withhold_receipts(&network);
     assert_eq!(network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().status, SendStatus::Unknown);
+    // The state's record of a send or a withdrawal outweighs the app's statement.
     for _ in 0..2 {
-        let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
+        let report = send_first_attempt(&network.open_client(), PAYMENT, Duration::ZERO).await.unwrap();
         assert_eq!(report.status, SendStatus::Unknown);
-        network.open_client().withdraw_send(report.id).await.unwrap().unwrap();
+        network.open_client().withdraw_send(report.id).await.unwrap();
     }
 }
 
@@ -91,9 +94,16 @@ async fn nothing_leaves_before_the_transaction_is_saved() {
     let network = TestNetwork::new(8);
     fs::create_dir(network.get_state_path().with_added_extension("tmp")).unwrap();
     let client = network.open_client();
-    let error = client.send(PAYMENT, TIMEOUT).await.unwrap_err();
+    let report = client.send(PAYMENT, TIMEOUT).await.unwrap();
+    assert_eq!(
+        (report.status, report.save_error.is_some(), network.count_connections()),
+        (SendStatus::Unknown, true, 0)
+    );
+    let error = send_first_attempt(&client, PAYMENT, TIMEOUT).await.unwrap_err();
     assert!(matches!(error, ClientError::StateAccess { .. }), "{error}");
-    assert_eq!((network.count_connections(), client.list_sends().unwrap()), (0, Vec::new()));
+    sleep(MINUTE).await;
+    let offer_count = network.count_requests(|request| *request == Request::OfferTransaction);
+    assert_eq!((offer_count, client.list_sends().unwrap()), (0, Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]

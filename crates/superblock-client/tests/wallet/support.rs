@@ -14,8 +14,8 @@ use std::{
 
 use superblock_chain::{ChainView, Consensus, MemoryChain, Parameters, Transaction};
 use superblock_client::{
-    Client, ClientOptions, Clock, DatagramSocket, Dialer, Environment, NetworkFile, PeerAddress, Stream,
-    SyncOptions, VerifiedTip,
+    Client, ClientError, ClientOptions, Clock, DatagramSocket, Dialer, Environment, NetworkFile, PeerAddress,
+    SendOptions, SendReport, Stream, SyncOptions, VerifiedTip,
 };
 use superblock_proof::Prover;
 use superblock_wire::{Request, datagram::DatagramRequest};
@@ -226,13 +226,6 @@ impl TestNetwork {
         if is_writable { fs::remove_dir(path) } else { fs::create_dir(path) }.unwrap();
     }
 
-    /// Returns a file that holds the state's lock, as a process does that is suspended during a write.
-    pub fn lock_state(&self) -> fs::File {
-        let lock = fs::File::create(self.get_state_path().with_added_extension("lock")).unwrap();
-        fs4::FileExt::lock(&lock).unwrap();
-        lock
-    }
-
     /// Returns options whose streams and datagrams reach the peers without a socket.
     pub fn build_options(&self) -> ClientOptions {
         let peers = self.peers.clone();
@@ -303,6 +296,14 @@ impl DatagramSocket for MemorySocket {
     fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
         self.receiver.poll_recv(context).map(Option::unwrap)
     }
+}
+
+pub async fn send_first_attempt(
+    client: &Client,
+    bytes: &[u8],
+    timeout: Duration,
+) -> Result<SendReport, ClientError> {
+    client.send_with_options(bytes, timeout, SendOptions { is_first_attempt: true }).await
 }
 
 pub async fn expect_verified(client: &Client) -> VerifiedTip {

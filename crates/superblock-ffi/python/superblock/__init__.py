@@ -29,6 +29,7 @@ from .superblock import (
     SendResult as SendResult,
     SendStatus as SendStatus,
     SentPayment as SentPayment,
+    StoredTip as StoredTip,
     SyncProgress as SyncProgress,
     SyncResult as SyncResult,
     Undecided as Undecided,

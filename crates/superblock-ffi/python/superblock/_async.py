@@ -2,9 +2,7 @@
 
 from functools import partial
 
-from ._restoration import restore_send
-from ._running_sends import register_send
-from ._threads import DEFAULT_TIMEOUT_MS, run_async
+from ._threads import DEFAULT_TIMEOUT_MS, run_async, run_offline_call
 from .superblock import (
     BlockId,
     BlocksResult,
@@ -12,6 +10,7 @@ from .superblock import (
     PaymentsResult,
     SendResult,
     SentPayment,
+    StoredTip,
     SyncResult,
     WalletClient,
 )
@@ -27,25 +26,32 @@ class AsyncWalletClient:
         """Verifies the tip with the most work."""
         return await run_async(partial(self.client.sync, timeout_ms), self.client.restore_result)
 
-    async def send(self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> SendResult:
-        """Stores `transaction` and sends it to several peers. Sending it again is safe."""
-        undo = partial(restore_send, self.client, transaction, timeout_ms)
-        try:
-            with register_send(self.client, transaction) as cancellation:
-                return await run_async(partial(self.client.send, transaction, timeout_ms), undo, cancellation)
-        except RuntimeError as error:
-            # No thread could start. An error permits another payment.
-            if result := self.client.describe_unstarted_send(transaction, repr(error)):
-                return result
-            raise
+    async def get_stored_tip(self) -> StoredTip | None:
+        """Returns the last verified tip with its age, without using the network."""
+        return await run_offline_call(self.client.get_stored_tip)
+
+    async def send(
+        self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS, is_first_attempt: bool = False
+    ) -> SendResult:
+        """Stores `transaction` and sends it to several peers. Only with `is_first_attempt` can it be `NOT_SENT`."""
+        return await run_async(
+            lambda cancellation: self.client.send(transaction, timeout_ms, cancellation, is_first_attempt),
+            partial(self.client.restore_send, transaction),
+            # An error would permit another payment.
+            lambda: self.client.send(transaction, 0, None, is_first_attempt),
+        )
 
     async def list_sends(self) -> list[SentPayment]:
         """Returns the stored sends, without using the network."""
-        return await run_async(lambda _: self.client.list_sends())
+        return await run_offline_call(self.client.list_sends)
 
     async def withdraw_send(self, transaction_id: str) -> SentPayment | None:
         """Stops resending and checking the transaction. A peer that has it can still mine it."""
-        return await run_async(lambda _: self.client.withdraw_send(transaction_id))
+        return await run_offline_call(partial(self.client.withdraw_send, transaction_id))
+
+    async def resume_send(self, transaction: bytes) -> SentPayment:
+        """Stores `transaction` although it is withdrawn. The next `send` or sync transmits it."""
+        return await run_offline_call(partial(self.client.resume_send, transaction))
 
     async def confirm(self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS) -> PaymentResult:
         """Syncs, then asks the peers for a proof of the transaction."""

@@ -4,12 +4,11 @@
 # mypy: disable-error-code="override"
 
 from collections.abc import AsyncIterator, Iterator
+from contextlib import suppress
 from functools import partial
 
 from . import superblock as generated
 from ._errors import WalletError
-from ._restoration import restore_send, store_send
-from ._running_sends import preserve_withdrawal
 from ._threads import DEFAULT_TIMEOUT_MS, run_async, run_interruptibly
 from .superblock import (
     BlockId,
@@ -20,7 +19,6 @@ from .superblock import (
     PaymentResult,
     PaymentsResult,
     SendResult,
-    SentPayment,
     SyncResult,
 )
 
@@ -47,35 +45,28 @@ class WalletClient(generated.WalletClient):
         return run_interruptibly(partial(super().sync, timeout_ms), cancellation, self.restore_result)
 
     def send(
-        self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None
+        self,
+        transaction: bytes,
+        timeout_ms: int = DEFAULT_TIMEOUT_MS,
+        cancellation: Cancellation | None = None,
+        is_first_attempt: bool = False,
     ) -> SendResult:
-        send_transaction = partial(super().send, transaction, timeout_ms)
-        has_started = False
+        send_transaction, has_started = partial(super().send, transaction), False
 
         def run_send(child: Cancellation) -> SendResult:
             nonlocal has_started
             has_started = True
-            return send_transaction(child)
+            return send_transaction(timeout_ms, child, is_first_attempt)
 
         try:
-            return run_interruptibly(
-                run_send, cancellation, lambda result: restore_send(self, transaction, timeout_ms, result)
-            )
+            return run_interruptibly(run_send, cancellation, partial(self.restore_send, transaction))
         except BaseException as error:
-            # No thread could start. An error permits another payment.
-            is_start_failure = isinstance(error, RuntimeError) and not has_started
-            if is_start_failure and (result := self.describe_unstarted_send(transaction, repr(error))):
-                return result
             # An interrupted send must be stored, also if the call had not started.
             # An `Exception` before the start is a failure, which must store nothing.
             if not (has_started or isinstance(error, Exception)):
-                store_send(self, transaction, timeout_ms)
+                with suppress(WalletError):
+                    self.restore_send(transaction, send_transaction(0))
             raise
-
-    def withdraw_send(self, transaction_id: str) -> SentPayment | None:
-        """Stops resending and checking the transaction. A peer that has it can still mine it."""
-        preserve_withdrawal(self, transaction_id)
-        return super().withdraw_send(transaction_id)
 
     def confirm(
         self, transaction_id: str, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None

@@ -6,8 +6,10 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from typing import Generic, TypeVar
 
+from ._errors import WalletError
 from .superblock import Cancellation, disable_progress_listeners
 
 Result = TypeVar("Result")
@@ -41,17 +43,16 @@ class UndoableCall(Generic[Result]):
             self.undo(result)
 
 
-class CancellingFuture(asyncio.Future[None]):
-    """Ends with `future`. `Task.cancel` requests `cancellation` through it at once, and does not cancel `future`."""
-
-    def __init__(self, future: asyncio.Future[Result], cancellation: Cancellation) -> None:
-        super().__init__()
-        self.cancellation = cancellation
-        future.add_done_callback(lambda _: None if self.done() else self.set_result(None))
-
-    def cancel(self, msg: object = None) -> bool:
-        self.cancellation.cancel()
-        return super().cancel(msg)
+def start_thread(call: Callable[[], Result]) -> Future[Result] | None:
+    """Returns `None` if no thread can start, as at a limit on threads or in an `atexit` handler."""
+    # Waiting followers would exhaust a shared executor.
+    executor = ThreadPoolExecutor(thread_name_prefix="superblock")
+    try:
+        return executor.submit(call)
+    except RuntimeError:
+        return None
+    finally:
+        executor.shutdown(wait=False)
 
 
 def cancel_and_wait(cancellation: Cancellation, future: Future[Result] | None) -> None:
@@ -73,17 +74,16 @@ def run_interruptibly(
     `undo` gets a result that the exception discards.
     """
     cancellation = parent.create_child() if parent else Cancellation()
-    # Only the main thread runs signal handlers. In an `atexit` handler, it cannot start a thread.
-    if threading.current_thread() is not threading.main_thread() or not threading.main_thread().is_alive():
+    # Only the main thread runs signal handlers.
+    if threading.current_thread() is not threading.main_thread():
         return call(cancellation)
     undoable, future = UndoableCall(call, undo), None
     try:
-        with ThreadPoolExecutor(thread_name_prefix="superblock") as executor:
-            try:
-                future = executor.submit(undoable.run_call, cancellation)
-                return future.result()
-            finally:
-                cancel_and_wait(cancellation, future)
+        try:
+            future = start_thread(partial(undoable.run_call, cancellation))
+            return future.result() if future else undoable.run_call(cancellation)
+        finally:
+            cancel_and_wait(cancellation, future)
     except BaseException:
         undoable.discard_result()
         raise
@@ -92,20 +92,21 @@ def run_interruptibly(
 async def run_async(
     call: Callable[[Cancellation], Result],
     undo: Callable[[Result], None] | None = None,
-    cancellation: Cancellation | None = None,
+    offline_call: Callable[[], Result] | None = None,
 ) -> Result:
     """Returns the result of `call`. Cancelling the task cancels it, and waits until it has ended.
 
-    `undo` gets a result that the cancellation discards. No other call may use `cancellation`.
+    `undo` gets a result that the cancellation discards. If no thread can start, `offline_call` blocks the event loop.
     """
-    cancellation, undoable = cancellation or Cancellation(), UndoableCall(call, undo)
-    # Waiting followers would exhaust the loop's default executor.
-    executor = ThreadPoolExecutor(thread_name_prefix="superblock")
-    future = asyncio.get_running_loop().run_in_executor(executor, undoable.run_call, cancellation)
+    cancellation, undoable = Cancellation(), UndoableCall(call, undo)
+    if not (thread_future := start_thread(partial(undoable.run_call, cancellation))):
+        if offline_call:
+            return offline_call()
+        raise WalletError.System("cannot start a thread for the call")
+    future = asyncio.wrap_future(thread_future)
     try:
-        executor.shutdown(wait=False)
         # If `future` were cancelled, a call whose thread has not started would never run, and store no send.
-        await CancellingFuture(future, cancellation)
+        await asyncio.wait([future])
         return future.result()
     except BaseException as error:
         cancellation.cancel()
@@ -116,3 +117,8 @@ async def run_async(
                 with suppress(asyncio.CancelledError):
                     await asyncio.shield(completion)
         raise
+
+
+async def run_offline_call(call: Callable[[], Result]) -> Result:
+    """Like `run_async`, for a call that uses only the state."""
+    return await run_async(lambda _: call(), offline_call=call)

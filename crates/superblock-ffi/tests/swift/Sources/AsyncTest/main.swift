@@ -46,6 +46,12 @@ precondition(update.sync.peers.map(\.outcome) == ["agreed"], "\(update)")
 let withdrawn = try await wallet.withdrawSend(transactionId: sent.id)
 let remaining = try await wallet.listSends()
 precondition(withdrawn?.block == block && remaining.isEmpty, "\(remaining)")
+let lateSend = try await wallet.send(transaction: transaction)
+let resumed = try await wallet.resumeSend(transaction: transaction)
+let withdrawnAgain = try await wallet.withdrawSend(transactionId: sent.id)
+precondition(lateSend.isWithdrawn && withdrawnAgain == resumed, "\(lateSend)")
+let (lastSync, storedTip) = try await (wallet.sync(), wallet.getStoredTip())
+precondition(storedTip!.tip == lastSync.verified?.tip, "\(lastSync)")
 
 // A task that is cancelled at any time either gets its update, or leaves it for the next wait.
 for index in 0..<100 {
@@ -62,7 +68,8 @@ for index in 0..<100 {
 
 let restoredPath = "\(arguments[2]).restored"
 let sender = try WalletClient(networkPath: arguments[1], statePath: restoredPath)
-let unsent = try sender.send(transaction: Data([2]), timeoutMs: 0)
+let unsent = try await AsyncWalletClient(sender).send(transaction: Data([2]), timeoutMs: 0, isFirstAttempt: true)
+_ = try sender.sync()
 let olderState = try Data(contentsOf: URL(fileURLWithPath: restoredPath))
 let accepted = try sender.send(transaction: Data([2]))
 try olderState.write(to: URL(fileURLWithPath: restoredPath))

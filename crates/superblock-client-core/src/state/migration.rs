@@ -1,21 +1,20 @@
-//! The layouts of released state files. They must never change.
+//! The layouts of released states. They must never change.
 
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use superblock_chain::{Consensus, Hash, Work};
-use superblock_client_core::{
-    peers::FaultRecord,
-    sync::{PeerFault, StoredChain},
-};
 use superblock_proof::Proof;
 use superblock_wire::{PublicKey, SigningKey};
 
 use super::{
-    Sends, SignedList, State, StoredSend,
-    chain_fields::{ChainFields, FormatError, check_network},
+    BlockId, FormatError, SendLedger, Sends, SentPayment, SignedList, State, StoredSend,
+    format::{ChainFields, check_network},
 };
-use crate::SentPayment;
+use crate::{
+    peers::FaultRecord,
+    sync::{PeerFault, StoredChain},
+};
 
 /// The first backoff of version 2. Each multiple of it becomes one day.
 const WEEK_SECONDS: u64 = 7 * 24 * 60 * 60;
@@ -59,6 +58,38 @@ pub(super) struct Version3Send {
     attempt_time: u64,
 }
 
+#[derive(Deserialize)]
+pub(super) struct Version4Ledger {
+    entries: Vec<Version4Send>,
+    /// This and `_has_lost_ids` only served to guess whether an attempt is the first.
+    _evicted_id_filter: Vec<u8>,
+    _has_lost_ids: bool,
+    state_recovery: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Version4Send {
+    send: Version3Send,
+    unchecked_block: Option<BlockId>,
+    /// Set during a first attempt, which cannot remove its send from a converted state.
+    _discard_deadline: Option<u64>,
+    was_stable: bool,
+    is_resend_disabled: bool,
+}
+
+impl From<Version3Send> for StoredSend {
+    fn from(Version3Send { payment, bytes, backoff_step, attempt_time }: Version3Send) -> Self {
+        Self { payment, backoff_step, attempt_time, ..Self::new(payment.id, bytes) }
+    }
+}
+
+/// Versions 3 and 4 stored a withdrawal as a send without bytes.
+fn build_ledger(old_sends: impl Iterator<Item = StoredSend>) -> SendLedger {
+    let (withdrawn, entries): (Vec<_>, _) = old_sends.partition(|send| send.bytes.is_empty());
+    let withdrawn_ids = withdrawn.iter().map(|send| send.payment.id).collect();
+    SendLedger { sends: Sends { entries, withdrawn_ids, removal_count: 0 }, ..SendLedger::default() }
+}
+
 /// Version 1 could count forged blocks as shown work, so that is derived from the proof again.
 pub(super) fn convert_version_1(body: Version1Body, consensus: &Consensus) -> Result<State, FormatError> {
     check_network(body.genesis_hash, consensus)?;
@@ -100,10 +131,9 @@ pub(super) fn convert_version_2(body: Version2Body, consensus: &Consensus) -> Re
 
 /// Version 3 could keep a status that another chain had proved. So a block counts as proved only if it is a
 /// header of the stored proof, and the next sync checks the others.
-pub(super) fn convert_version_3((state, old_sends): (State, Vec<Version3Send>)) -> (State, Sends) {
-    let convert_send = |Version3Send { payment, bytes, backoff_step, attempt_time }| {
-        let mut send =
-            StoredSend { payment, bytes, backoff_step, attempt_time, ..StoredSend::new(payment.id) };
+pub(super) fn convert_version_3(state: &State, old_sends: Vec<Version3Send>) -> SendLedger {
+    build_ledger(old_sends.into_iter().map(|old_send| {
+        let (payment, mut send) = (old_send.payment, StoredSend::from(old_send));
         let proof = state.chain.as_ref().map(|chain| &chain.proof).filter(|proof| {
             payment.block.is_some_and(|block| {
                 proof.find_header(block.height).is_some_and(|header| header.hash == block.hash)
@@ -112,7 +142,15 @@ pub(super) fn convert_version_3((state, old_sends): (State, Vec<Version3Send>)) 
         send.revoke_proof_above(proof.map_or(0, |proof| proof.tip().header.height));
         send.was_stable = payment.is_stable;
         send
+    }))
+}
+
+pub(super) fn convert_version_4(old: Version4Ledger) -> SendLedger {
+    let convert_send = |Version4Send { send, unchecked_block, was_stable, is_resend_disabled, .. }| {
+        StoredSend { unchecked_block, was_stable, is_resend_disabled, ..send.into() }
     };
-    let sends = Sends::from_version_3(old_sends.into_iter().map(convert_send).collect());
-    (state, sends)
+    SendLedger {
+        state_recovery: old.state_recovery,
+        ..build_ledger(old.entries.into_iter().map(convert_send))
+    }
 }

@@ -1,0 +1,141 @@
+//! The stored bytes.
+//!
+//! Every version has the same envelope: `SBWS`, a version byte, the body, and the SHA-256 hash of
+//! all preceding bytes. The body begins with the network's genesis hash. The checksum tells a newer version, which is
+//! refused, from corrupt bytes, which are replaced.
+
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use superblock_chain::{BlockReference, Consensus, Hash, Work};
+use superblock_proof::Proof;
+use superblock_wire::{decode, encode};
+
+use super::{
+    SendLedger, Sends, SignedList, State, TipNotice,
+    migration::{convert_version_1, convert_version_2, convert_version_3, convert_version_4},
+};
+use crate::{
+    peers::PeerMemory,
+    sync::{RememberedAudit, StoredChain},
+};
+
+const MAGIC: &[u8] = b"SBWS";
+/// The version that this release writes. It reads all earlier ones.
+pub const FORMAT_VERSION: u8 = 5;
+
+/// Why stored bytes are unusable.
+#[derive(Debug, PartialEq, Eq)]
+pub enum FormatError {
+    /// With the cause.
+    Corrupt(String),
+    /// With their version, which is unknown.
+    Version(u8),
+    /// With their genesis hash, which is that of another network.
+    Network(Hash),
+}
+
+impl<E: std::error::Error> From<E> for FormatError {
+    fn from(cause: E) -> Self {
+        Self::Corrupt(cause.to_string())
+    }
+}
+
+/// Versions 2 to 4 have the same layout.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ChainFields {
+    proof_file: Vec<u8>,
+    shown_work: Work,
+    reference_difficulty: Work,
+    /// The anchor and the work.
+    audit: Option<(BlockReference, Work)>,
+}
+
+impl ChainFields {
+    pub(super) fn verify_chain(self, consensus: &Consensus) -> Result<StoredChain, FormatError> {
+        Ok(StoredChain {
+            proof: Proof::verify_file(consensus, &self.proof_file)?,
+            shown_work: self.shown_work,
+            reference_difficulty: self.reference_difficulty,
+            audit: self.audit.map(|(anchor, work)| RememberedAudit { anchor, work }),
+        })
+    }
+}
+
+/// Versions 3 and 4 differ only in their `ledger`.
+#[derive(Serialize, Deserialize)]
+struct Body<L> {
+    genesis_hash: Hash,
+    chain: Option<ChainFields>,
+    peer_memory: PeerMemory,
+    peer_list: Option<SignedList>,
+    is_udp_blocked: bool,
+    ledger: L,
+}
+
+pub(super) fn check_network(genesis_hash: Hash, consensus: &Consensus) -> Result<(), FormatError> {
+    if genesis_hash == consensus.genesis().hash { Ok(()) } else { Err(FormatError::Network(genesis_hash)) }
+}
+
+pub(super) fn encode_state(state: &State, ledger: &SendLedger, consensus: &Consensus) -> Vec<u8> {
+    let chain = state.chain.as_ref().map(|chain| ChainFields {
+        proof_file: chain.proof.encode_file(),
+        shown_work: chain.shown_work,
+        reference_difficulty: chain.reference_difficulty,
+        audit: chain.audit.as_ref().map(|audit| (audit.anchor, audit.work)),
+    });
+    let body = Body {
+        genesis_hash: consensus.genesis().hash,
+        chain,
+        peer_memory: state.peer_memory.clone(),
+        peer_list: state.peer_list.clone(),
+        is_udp_blocked: state.is_udp_blocked,
+        ledger: (&ledger.sends, ledger.tip_notice, &ledger.state_recovery),
+    };
+    let content = [MAGIC, &[FORMAT_VERSION], &encode(&body)].concat();
+    [&content[..], &Sha256::digest(&content)].concat()
+}
+
+pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State, SendLedger), FormatError> {
+    let content =
+        bytes.split_last_chunk::<32>().filter(|(content, hash)| Sha256::digest(content)[..] == hash[..]);
+    let (state, mut ledger) =
+        match content.and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first()) {
+            None => Err(FormatError::Corrupt(format!("its {} bytes have no valid checksum", bytes.len()))),
+            Some((1, body)) => Ok((convert_version_1(decode(body)?, consensus)?, SendLedger::default())),
+            Some((2, body)) => Ok((convert_version_2(decode(body)?, consensus)?, SendLedger::default())),
+            Some((3, body)) => convert_body(decode(body)?, consensus, convert_version_3),
+            Some((4, body)) => convert_body(decode(body)?, consensus, |_, old| convert_version_4(old)),
+            Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus, |_, fields| {
+                let (sends, tip_notice, state_recovery): (Sends, Option<TipNotice>, Option<String>) = fields;
+                SendLedger { chain: None, sends, tip_notice, state_recovery }
+            }),
+            Some((&version, _)) => Err(FormatError::Version(version)),
+        }?;
+    ledger.chain.clone_from(&state.chain);
+    // Versions 3 and 4 could ignore the count.
+    for send in ledger.sends.iter_mut() {
+        send.payment.is_stable &= send.payment.confirmation_count >= Some(consensus.suffix_length());
+    }
+    Ok((state, ledger))
+}
+
+/// Returns whether `corrupt_bytes` are a damaged copy of `valid_bytes`, and not of a later write.
+pub(super) fn is_same_version(valid_bytes: &[u8], corrupt_bytes: &[u8]) -> bool {
+    let parts = valid_bytes.split_last_chunk::<32>().zip(corrupt_bytes.split_last_chunk::<32>());
+    parts.is_some_and(|((content, hash), (other_content, other_hash))| {
+        content == other_content || hash == other_hash
+    })
+}
+
+fn convert_body<L>(
+    body: Body<L>,
+    consensus: &Consensus,
+    convert_ledger: impl FnOnce(&State, L) -> SendLedger,
+) -> Result<(State, SendLedger), FormatError> {
+    let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked, ledger } = body;
+    check_network(genesis_hash, consensus)?;
+    let chain = chain.map(|fields| fields.verify_chain(consensus)).transpose()?;
+    let state = State { chain, peer_memory, peer_list, is_udp_blocked };
+    let ledger = convert_ledger(&state, ledger);
+    Ok((state, ledger))
+}

@@ -1,0 +1,103 @@
+//! What a client keeps between calls. [`StateTracker`] converts it from and to the bytes that a driver stores.
+
+mod format;
+mod ledger;
+mod migration;
+mod notices;
+mod payment;
+mod sends;
+mod stored_send;
+mod tracker;
+
+pub use format::{FORMAT_VERSION, FormatError};
+pub use ledger::{LedgerChanges, SendLedger};
+pub use notices::{Reorg, TipNotice};
+pub use payment::{BlockId, SendStatus, SentPayment};
+pub use sends::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT, Sends};
+use serde::{Deserialize, Serialize};
+pub use stored_send::StoredSend;
+use superblock_chain::Hash;
+use superblock_wire::{NetworkFile, SignedPeerList, SigningKey};
+pub use tracker::{Snapshot, StateTracker};
+
+use crate::{peers::PeerMemory, sync::StoredChain};
+
+/// What a sync starts from.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct State {
+    /// The last verified chain.
+    pub chain: Option<StoredChain>,
+    /// The faults and learned keys of peers.
+    pub peer_memory: PeerMemory,
+    /// The newest signed list.
+    pub peer_list: Option<SignedList>,
+    /// Whether the last sync that sent datagrams was verified although none was answered.
+    pub is_udp_blocked: bool,
+}
+
+/// A signed list as it was received. Each use verifies it, because the network file's publisher can change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedList {
+    /// The version that `bytes` state.
+    pub version: u64,
+    /// The list with its signatures.
+    pub bytes: Vec<u8>,
+}
+
+impl SignedList {
+    /// Returns the number of rotations since `publisher`, or `None` if the list does not verify, and then the version.
+    /// A list of a retired key never replaces one of its successor, whatever its version.
+    pub fn get_rank(&self, publisher: Option<ListPublisher>) -> (Option<usize>, u64) {
+        let rotation_count = SignedPeerList::parse(&self.bytes).ok().and_then(|list| {
+            let Some(ListPublisher { genesis_hash, key }) = publisher else {
+                return Some(list.rotations().len());
+            };
+            list.verify_any_format(&genesis_hash, &key).ok()?;
+            Some(list.list_publishers().iter().rev().position(|signer| *signer == key).unwrap_or(0))
+        });
+        (rotation_count, self.version)
+    }
+}
+
+/// The publisher of a network file, with the network for which it signs.
+#[derive(Clone, Copy, Debug)]
+pub struct ListPublisher {
+    genesis_hash: Hash,
+    key: SigningKey,
+}
+
+impl ListPublisher {
+    /// Returns `None` if `network` has no publisher.
+    pub fn from_network(network: &NetworkFile) -> Option<Self> {
+        Some(Self { genesis_hash: network.genesis_hash(), key: network.publisher? })
+    }
+}
+
+/// Takes `theirs` if only it differs from `base`. If both differ, `ours` remains.
+fn merge_field<T: Clone + PartialEq>(ours: &mut T, base: &T, theirs: &T) {
+    if ours == base {
+        ours.clone_from(theirs);
+    }
+}
+
+impl State {
+    /// Takes the changes that other processes made to the file between `base` and `current`, but no
+    /// lighter chain and no older list. What the file held before, only a sync of this client replaces.
+    pub fn merge_changes(&mut self, base: &Self, current: &Self, publisher: Option<ListPublisher>) {
+        let get_work = |state: &Self| state.chain.as_ref().map(|chain| chain.shown_work);
+        let get_rank = |state: &Self| state.peer_list.as_ref().map(|list| list.get_rank(publisher));
+        let is_heavier = get_work(current) > get_work(self)
+            || (get_work(current) == get_work(self) && self.chain == base.chain);
+        if current.chain != base.chain && is_heavier {
+            self.chain.clone_from(&current.chain);
+        }
+        if current.peer_list != base.peer_list && get_rank(current) > get_rank(self) {
+            self.peer_list.clone_from(&current.peer_list);
+        }
+        merge_field(&mut self.peer_memory, &base.peer_memory, &current.peer_memory);
+        merge_field(&mut self.is_udp_blocked, &base.is_udp_blocked, &current.is_udp_blocked);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,143 @@
+//! One client's view of stored bytes that other clients can replace at any time.
+
+use superblock_chain::Consensus;
+
+use super::{
+    FormatError, LedgerChanges, SendLedger, State,
+    format::{decode_state, encode_state, is_same_version},
+};
+
+/// Decodes what a driver loads, and encodes what it must store.
+///
+/// To read, the driver loads the bytes and calls [`Self::handle_load`]. To write, it reads, calls
+/// [`Self::prepare_write`], and stores the result only if the storage still has the loaded bytes. It then calls
+/// [`Self::finish_write`], or else starts again. No other call may come between these two.
+#[derive(Clone, Debug)]
+pub struct StateTracker {
+    consensus: Consensus,
+    /// Names the storage in `state_recovery`.
+    storage_name: String,
+    /// The last valid contents, so that an unchanged proof is verified only once, and the sends survive a loss.
+    snapshot: Option<Snapshot>,
+    /// Set if the last load did not bring valid contents, although there have been bytes.
+    loss: Option<Loss>,
+    /// What this client has learned, and the next write stores.
+    unsaved: LedgerChanges,
+}
+
+/// One version of the stored bytes with its contents.
+#[derive(Clone, Debug, Default)]
+pub struct Snapshot {
+    bytes: Vec<u8>,
+    /// Its chain is that of `ledger`.
+    state: State,
+    ledger: SendLedger,
+    /// Whether `ledger` has sends or withdrawals that `bytes` have lost.
+    needs_save: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Loss {
+    /// `None` if the bytes are missing.
+    corruption: Option<String>,
+    /// Whether the lost bytes may have been newer than the snapshot, and so may have had a withdrawal.
+    may_hide_write: bool,
+}
+
+impl Snapshot {
+    /// Returns the bytes to store.
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl StateTracker {
+    /// Returns the tracker of an empty storage.
+    pub fn new(consensus: Consensus, storage_name: String) -> Self {
+        Self { consensus, storage_name, snapshot: None, loss: None, unsaved: LedgerChanges::default() }
+    }
+
+    /// Takes the storage's `bytes`, or `None` if it is empty. After [`FormatError::Corrupt`], a write may replace
+    /// them. After any other error, none may.
+    pub fn handle_load(&mut self, bytes: Option<&[u8]>) -> Result<(), FormatError> {
+        self.loss = None;
+        let Some(bytes) = bytes else {
+            self.loss = self.snapshot.is_some().then_some(Loss { corruption: None, may_hide_write: true });
+            return Ok(());
+        };
+        if self.snapshot.as_ref().is_some_and(|snapshot| snapshot.bytes == bytes) {
+            return Ok(());
+        }
+        let (state, mut ledger) = decode_state(bytes, &self.consensus).inspect_err(|error| {
+            if let FormatError::Corrupt(cause) = error {
+                let is_known = self.snapshot.as_ref().is_some_and(|old| is_same_version(&old.bytes, bytes));
+                self.loss = Some(Loss { corruption: Some(cause.clone()), may_hide_write: !is_known });
+            }
+        })?;
+        let needs_save =
+            self.snapshot.as_ref().is_some_and(|old| ledger.sends.restore_lost_records(&old.ledger.sends));
+        if needs_save {
+            ledger.state_recovery = Some(self.describe_loss(None));
+        }
+        self.snapshot = Some(Snapshot { bytes: bytes.to_vec(), state, ledger, needs_save });
+        Ok(())
+    }
+
+    /// Returns the `state_recovery` for a `corruption` with this cause, or else for a deletion or a rollback.
+    pub fn describe_loss(&self, corruption: Option<&str>) -> String {
+        match corruption {
+            Some(cause) => format!("{} was corrupt: {cause}", self.storage_name),
+            None => format!("{} was deleted or replaced by an older copy", self.storage_name),
+        }
+    }
+
+    /// Returns the last valid state.
+    pub fn get_state(&self) -> State {
+        self.snapshot.as_ref().map(|snapshot| snapshot.state.clone()).unwrap_or_default()
+    }
+
+    fn build_saved_ledger(&self) -> SendLedger {
+        let mut ledger = self.snapshot.as_ref().map(|snapshot| snapshot.ledger.clone()).unwrap_or_default();
+        if let Some(Loss { corruption, may_hide_write }) = &self.loss {
+            ledger.state_recovery = Some(self.describe_loss(corruption.as_deref()));
+            ledger.sends.iter_mut().for_each(|send| send.is_resend_disabled |= may_hide_write);
+        }
+        ledger
+    }
+
+    /// Returns the last valid ledger with the unsaved changes.
+    pub fn build_ledger(&self) -> SendLedger {
+        let mut ledger = self.build_saved_ledger();
+        self.unsaved.apply_to(&mut ledger);
+        ledger
+    }
+
+    /// Applies `update` in memory. The next write stores it. It must not add, withdraw or remove a send.
+    pub fn stage_update<R>(&mut self, update: impl FnOnce(&mut SendLedger) -> R) -> R {
+        self.unsaved.add_update(self.build_saved_ledger(), update)
+    }
+
+    /// Returns whether a write would store anything new.
+    pub fn has_unsaved_changes(&self) -> bool {
+        !self.unsaved.is_empty()
+            || self.loss.is_some()
+            || self.snapshot.as_ref().is_some_and(|snapshot| snapshot.needs_save)
+    }
+
+    /// Returns the last valid contents with the unsaved changes and `update`, and the result of `update`.
+    pub fn prepare_write<R>(&self, update: impl FnOnce(&mut State, &mut SendLedger) -> R) -> (Snapshot, R) {
+        let mut ledger = self.build_ledger();
+        let mut state = State { chain: ledger.chain.clone(), ..self.get_state() };
+        let result = update(&mut state, &mut ledger);
+        if let Some(chain) = &state.chain {
+            ledger.replace_chain(chain, None);
+        }
+        let bytes = encode_state(&state, &ledger, &self.consensus);
+        (Snapshot { bytes, state, ledger, needs_save: false }, result)
+    }
+
+    /// Records that the storage has the bytes of `snapshot`.
+    pub fn finish_write(&mut self, snapshot: Snapshot) {
+        (self.snapshot, self.loss, self.unsaved) = (Some(snapshot), None, LedgerChanges::default());
+    }
+}
