@@ -70,3 +70,22 @@ pub(crate) fn run_blocking<T: Send + 'static>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_new_runtime_has_a_blocking_thread() {
+        let thread_count = Arc::new(AtomicUsize::new(0));
+        let (mut builder, counter) = (Builder::new_multi_thread(), thread_count.clone());
+        builder.worker_threads(1).on_thread_start(move || _ = counter.fetch_add(1, Relaxed));
+        drop(NestedRuntime::start(builder).unwrap());
+        assert_eq!(thread_count.load(Relaxed), 2);
+    }
+}

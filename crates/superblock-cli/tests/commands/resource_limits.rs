@@ -17,11 +17,12 @@ fn node_runs_and_saves_its_pool_while_threads_are_refused() {
     let workspace = create_workspace();
     let command_line = format!("{NODE_COMMAND} --data-directory history --json");
     let mut command = build_restricted_command(&workspace, &command_line, "THREAD_REFUSAL_FILE", "refusals");
-    let (mut process, node) = Process::spawn_server(&mut command);
+    let (mut process, node) = Process::spawn_server(command.stderr(workspace.create_file("log")));
     workspace.create_file("refusals");
     wait_until("the node is ready", || fetch_tip(&node));
     post_payments(&node, 0..50);
     assert!(process.stop_with_signal(Signal::TERM).success());
+    assert_eq!(String::from_utf8(workspace.read_file("log")).unwrap(), "", "a thread has panicked");
     assert_saved_transaction_count(&workspace, "history", 50);
 }
 
