@@ -16,12 +16,12 @@ use crate::{
 /// The only authentic request, and its receiver's keys.
 pub(crate) static PEER_EXCHANGE: LazyLock<(PeerRequest, PeerAuthenticator)> = LazyLock::new(|| {
     let (genesis, sender) = (CONSENSUS.genesis().hash, KeyPair::from_private_key([2; 32]));
-    let request = PeerAuthenticator::new(&genesis, &sender, &KEY_PAIR.public_key()).create_request(
-        Tag::default(),
-        NONCE,
-        Cookie::default(),
-    );
-    (request, PeerAuthenticator::new(&genesis, &KEY_PAIR, &sender.public_key()))
+    let create_authenticator = |local: &KeyPair, peer: &KeyPair| {
+        PeerAuthenticator::new(&genesis, local, &peer.public_key(), Some(&peer.signing_key()))
+    };
+    let request =
+        create_authenticator(&sender, &KEY_PAIR).create_request(Tag::default(), NONCE, Cookie::default());
+    (request, create_authenticator(&KEY_PAIR, &sender))
 });
 
 pub(crate) fn create_relay_request() -> RelayRequest {

@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from nacl.bindings import crypto_scalarmult, crypto_shorthash_siphashx24
+from nacl.signing import SigningKey, VerifyKey
 
 from superblock_verifier.consensus import ZERO, InvalidProofError
 from superblock_verifier.datagram import derive_signing_key, verify_claim_reply, verify_relayed_claims
@@ -77,8 +78,11 @@ def test_relayed_claims_verify_only_unchanged_and_for_their_nonce(vector: dict[s
 
 @pytest.mark.parametrize("vector", VECTORS["relayed_claims"])
 def test_peer_request_has_the_specified_mac(vector: dict[str, Any]) -> None:
-    request, receiver = bytes.fromhex(vector["peer_request"]), bytes.fromhex(vector["keys"][1][:64])
-    secret = crypto_scalarmult(bytes.fromhex(VECTORS["private_key"]), receiver)
-    mac_key = hashlib.sha256(b"superblock relay request\0" + GENESIS_HASH + secret + KEY + receiver).digest()[:16]
+    request, keys = bytes.fromhex(vector["peer_request"]), bytes.fromhex(vector["keys"][1])
+    seed = hashlib.sha256(b"superblock signing key" + bytes.fromhex(VECTORS["private_key"])).digest()
+    private_key = SigningKey(seed).to_curve25519_private_key()
+    public_key = VerifyKey(keys[32:]).to_curve25519_public_key()
+    secret, receiver = crypto_scalarmult(bytes(private_key), bytes(public_key)), keys[:32]
+    mac_key = hashlib.sha256(b"superblock relay request 2\0" + GENESIS_HASH + secret + KEY + receiver).digest()[:16]
     assert request[25:35] == b"\0\1" + KEY[:8]
-    assert request[43:] == crypto_shorthash_siphashx24(request[:43], mac_key) + bytes(70)
+    assert request[43:] == bytes(16) + crypto_shorthash_siphashx24(request[:59], mac_key) + bytes(54)

@@ -164,7 +164,13 @@ impl KeyPair {
         &self.secrets.private_key
     }
 
-    pub(crate) fn compute_shared_secret(&self, peer_key: &PublicKey) -> Zeroizing<[u8; 32]> {
+    /// Returns the X25519 secret of this node's signing key and `peer_key`, or `None` if that is no point or has a small order.
+    pub(crate) fn exchange_signing_keys(&self, peer_key: &SigningKey) -> Option<Zeroizing<[u8; 32]>> {
+        let peer_key = VerifyingKey::from_bytes(&peer_key.0).ok().filter(|key| !key.is_weak())?;
+        Some(Zeroizing::new(peer_key.to_montgomery().mul_clamped(self.secrets.signer.to_scalar_bytes()).0))
+    }
+
+    pub(crate) fn exchange_noise_keys(&self, peer_key: &PublicKey) -> Zeroizing<[u8; 32]> {
         Zeroizing::new(MontgomeryPoint(peer_key.0).mul_clamped(*self.private_key()).0)
     }
 

@@ -1,7 +1,17 @@
 //! A relay's claim request to a listed peer.
 //!
 //! It is an ordinary claim request with the sender's name, a cookie and a MAC in its padding. A node that
-//! cannot authenticate it, or that has release 0.3.0, answers it like a client's.
+//! cannot authenticate it answers it like a client's.
+//!
+//! The MAC's key comes from the two signing keys, because the Noise specification reserves a static key for Noise. Release
+//! 0.4.0 knows only a *legacy MAC*, whose key comes from the Noise keys. A node derives that key only when a request has no
+//! other MAC, and adds the legacy MAC only for a peer that has sent such a request. Listed peers probe each other, so a peer
+//! of 0.4.0 does that within seconds.
+
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use sha2::{Digest, Sha256};
 use siphasher::sip128::SipHasher24;
@@ -10,13 +20,17 @@ use zeroize::Zeroizing;
 
 use super::{CLAIM_REQUEST, Cookie, DatagramRequest, Nonce, Tag, encode_datagram, split_header};
 use crate::{
-    KeyPair, PublicKey,
+    KeyPair, PublicKey, SigningKey,
     relay::{KeyPrefix, shorten_key},
 };
 
 /// An absent stripe, and a byte that is zero in a client's padding.
 const MARKER: [u8; 2] = [0, 1];
-const KEY_DOMAIN: &[u8] = b"superblock relay request\0";
+const KEY_DOMAIN: &[u8] = b"superblock relay request 2\0";
+const LEGACY_KEY_DOMAIN: &[u8] = b"superblock relay request\0";
+
+type Mac = [u8; 16];
+const ABSENT_MAC: Mac = [0; 16];
 
 /// A request that [`PeerAuthenticator::verify_request`] has not checked yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +43,8 @@ pub struct PeerRequest {
     pub sender: KeyPrefix,
     /// From the last reply to the same socket, so that a replay from another address has no priority.
     pub cookie: Cookie,
-    mac: [u8; 16],
+    legacy_mac: Mac,
+    mac: Mac,
 }
 
 impl PeerRequest {
@@ -38,17 +53,21 @@ impl PeerRequest {
         DatagramRequest::Claim { tag: self.tag, nonce: self.nonce, stripe: None }
     }
 
-    fn encode_authenticated_part(&self) -> Vec<u8> {
+    /// Returns the bytes that precede and determine `legacy_mac`.
+    fn encode_fields(&self) -> Vec<u8> {
         encode_datagram(CLAIM_REQUEST, self.tag, &(self.nonce, MARKER, self.sender, self.cookie))
     }
 
-    fn compute_mac(&self, key: &[u8; 16]) -> [u8; 16] {
-        SipHasher24::new_with_key(key).hash(&self.encode_authenticated_part()).as_bytes()
+    /// Returns the bytes that precede and determine `mac`.
+    fn encode_legacy_request(&self) -> Vec<u8> {
+        let mut bytes = self.encode_fields();
+        bytes.extend(self.legacy_mac);
+        bytes
     }
 
     /// Returns the datagram, padded to pay for its reply.
     pub fn encode(&self) -> Vec<u8> {
-        let mut datagram = self.encode_authenticated_part();
+        let mut datagram = self.encode_legacy_request();
         datagram.extend(self.mac);
         datagram.resize(self.to_claim_request().get_minimum_size(), 0);
         datagram
@@ -58,45 +77,109 @@ impl PeerRequest {
     pub fn decode(datagram: &[u8]) -> Option<Self> {
         let (CLAIM_REQUEST, tag, fields) = split_header(datagram)? else { return None };
         let (&nonce, fields) = fields.split_first_chunk()?;
-        let (sender, cookie, mac) = postcard::from_bytes(fields.strip_prefix(&MARKER)?).ok()?;
-        let request = Self { tag, nonce, sender, cookie, mac };
+        let (sender, cookie, legacy_mac, mac) = postcard::from_bytes(fields.strip_prefix(&MARKER)?).ok()?;
+        let request = Self { tag, nonce, sender, cookie, legacy_mac, mac };
         (datagram.len() >= request.to_claim_request().get_minimum_size()).then_some(request)
     }
 }
 
-/// The MAC keys between the local node and one peer, one for each direction.
-pub struct PeerAuthenticator {
-    local_prefix: KeyPrefix,
+/// One key for each direction.
+struct MacKeys {
     outbound_key: Zeroizing<[u8; 16]>,
     inbound_key: Zeroizing<[u8; 16]>,
 }
 
-impl PeerAuthenticator {
-    /// Derives the keys from an X25519 exchange between `key_pair` and `peer_key`.
-    pub fn new(genesis: &Hash, key_pair: &KeyPair, peer_key: &PublicKey) -> Self {
-        let (local_key, secret) = (key_pair.public_key(), key_pair.compute_shared_secret(peer_key));
+impl MacKeys {
+    fn derive(
+        domain: &[u8],
+        genesis: &Hash,
+        secret: &[u8; 32],
+        local_key: &PublicKey,
+        peer_key: &PublicKey,
+    ) -> Self {
         let derive_key = |sender: &PublicKey, receiver: &PublicKey| {
-            let parts = [&genesis.0, &*secret, &sender.0, &receiver.0];
-            let digest =
-                parts.iter().fold(Sha256::new_with_prefix(KEY_DOMAIN), Sha256::chain_update).finalize();
+            let parts = [&genesis.0, secret, &sender.0, &receiver.0];
+            let digest = parts.iter().fold(Sha256::new_with_prefix(domain), Sha256::chain_update).finalize();
             Zeroizing::new(std::array::from_fn(|index| digest[index]))
         };
+        Self { outbound_key: derive_key(local_key, peer_key), inbound_key: derive_key(peer_key, local_key) }
+    }
+
+    fn compute_mac(&self, bytes: &[u8]) -> Mac {
+        SipHasher24::new_with_key(&self.outbound_key).hash(bytes).as_bytes()
+    }
+
+    fn verify_mac(&self, bytes: &[u8], mac: Mac) -> bool {
+        let expected_mac = SipHasher24::new_with_key(&self.inbound_key).hash(bytes).as_bytes();
+        // One comparison of integers takes constant time.
+        u128::from_le_bytes(expected_mac) == u128::from_le_bytes(mac)
+    }
+}
+
+/// Authenticates the requests between the local node and one peer.
+pub struct PeerAuthenticator {
+    genesis: Hash,
+    key_pair: KeyPair,
+    peer_key: PublicKey,
+    /// `None` without a valid signing key of the peer.
+    keys: Option<MacKeys>,
+    legacy_keys: OnceLock<MacKeys>,
+    /// Never cleared, because the peer's machines can have different releases.
+    has_legacy_machine: AtomicBool,
+}
+
+impl PeerAuthenticator {
+    /// Derives the keys from an X25519 exchange between the signing keys of `key_pair` and of the peer.
+    pub fn new(
+        genesis: &Hash,
+        key_pair: &KeyPair,
+        peer_key: &PublicKey,
+        peer_signing_key: Option<&SigningKey>,
+    ) -> Self {
+        let secret = peer_signing_key.and_then(|key| key_pair.exchange_signing_keys(key));
         Self {
-            local_prefix: shorten_key(&local_key),
-            outbound_key: derive_key(&local_key, peer_key),
-            inbound_key: derive_key(peer_key, &local_key),
+            genesis: *genesis,
+            key_pair: key_pair.clone(),
+            peer_key: *peer_key,
+            keys: secret.map(|secret| {
+                MacKeys::derive(KEY_DOMAIN, genesis, &secret, &key_pair.public_key(), peer_key)
+            }),
+            legacy_keys: OnceLock::new(),
+            has_legacy_machine: AtomicBool::new(false),
         }
+    }
+
+    fn get_legacy_keys(&self) -> &MacKeys {
+        let Self { genesis, key_pair, peer_key, .. } = self;
+        self.legacy_keys.get_or_init(|| {
+            let secret = key_pair.exchange_noise_keys(peer_key);
+            MacKeys::derive(LEGACY_KEY_DOMAIN, genesis, &secret, &key_pair.public_key(), peer_key)
+        })
     }
 
     /// Returns a request to the peer.
     pub fn create_request(&self, tag: Tag, nonce: Nonce, cookie: Cookie) -> PeerRequest {
-        let request = PeerRequest { tag, nonce, sender: self.local_prefix, cookie, mac: [0; 16] };
-        PeerRequest { mac: request.compute_mac(&self.outbound_key), ..request }
+        let sender = shorten_key(&self.key_pair.public_key());
+        let mut request = PeerRequest { tag, nonce, sender, cookie, legacy_mac: ABSENT_MAC, mac: ABSENT_MAC };
+        if self.has_legacy_machine.load(Relaxed) {
+            request.legacy_mac = self.get_legacy_keys().compute_mac(&request.encode_fields());
+        }
+        if let Some(keys) = &self.keys {
+            request.mac = keys.compute_mac(&request.encode_legacy_request());
+        }
+        request
     }
 
     /// Returns whether the peer created `request` for the local node.
     pub fn verify_request(&self, request: &PeerRequest) -> bool {
-        // One comparison of integers takes constant time.
-        u128::from_le_bytes(request.compute_mac(&self.inbound_key)) == u128::from_le_bytes(request.mac)
+        if request.mac != ABSENT_MAC {
+            return self
+                .keys
+                .as_ref()
+                .is_some_and(|keys| keys.verify_mac(&request.encode_legacy_request(), request.mac));
+        }
+        let is_valid = self.get_legacy_keys().verify_mac(&request.encode_fields(), request.legacy_mac);
+        self.has_legacy_machine.fetch_or(is_valid, Relaxed);
+        is_valid
     }
 }

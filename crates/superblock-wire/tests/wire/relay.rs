@@ -21,7 +21,8 @@ pub fn sign_root(key_byte: u8, list_version: u64, root: Nonce, nonce_count: usiz
 }
 
 pub fn create_authenticator(genesis: &Hash, local_byte: u8, peer_byte: u8) -> PeerAuthenticator {
-    PeerAuthenticator::new(genesis, &create_key_pair(local_byte), &create_key_pair(peer_byte).public_key())
+    let (key_pair, peer) = (create_key_pair(local_byte), create_key_pair(peer_byte));
+    PeerAuthenticator::new(genesis, &key_pair, &peer.public_key(), Some(&peer.signing_key()))
 }
 
 /// Returns the positions whose claims verify, if each position is its signer's key byte.
@@ -119,5 +120,31 @@ fn a_peer_request_is_a_claim_request_that_only_its_receiver_authenticates() {
         PeerRequest::decode(&changed).is_some_and(|request| receiver.verify_request(&request))
     };
     // Only the padding can change.
-    assert!((0..datagram.len()).filter(is_valid_after_change).eq(59..129));
+    assert!((0..datagram.len()).filter(is_valid_after_change).eq(75..129));
+    assert_eq!(datagram[43..59], [0; 16], "no MAC has a key from the Noise keys");
+}
+
+#[test]
+fn a_node_and_a_peer_of_release_0_4_0_authenticate_each_other() {
+    // From key 1 to key 2. That release neither writes nor reads the bytes after these 59.
+    let released_bytes = hex::decode(
+        "110000000100000002e6a78e6df6a2423aace5ef82c3af85840001a4e09292b651c278\
+         0000000000000000e406c15f75b9a06f26664541bc929495",
+    )
+    .unwrap();
+    let decode_as_released = |bytes: &[u8]| PeerRequest::decode(&[&bytes[..59], &[0; 70]].concat()).unwrap();
+    let released = decode_as_released(&released_bytes);
+    let [first, second] =
+        [(1, 2), (2, 1)].map(|(local, peer)| create_authenticator(&get_genesis_hash(), local, peer));
+    let repeat_request =
+        |sender: &PeerAuthenticator| sender.create_request(released.tag, released.nonce, released.cookie);
+
+    assert!(!first.verify_request(&released));
+    assert_eq!(repeat_request(&first).encode()[43..59], [0; 16]);
+    assert!(second.verify_request(&released));
+    // Another machine of that key can have the new release.
+    assert!(first.verify_request(&repeat_request(&second)));
+    assert_eq!(repeat_request(&first).encode()[43..59], [0; 16]);
+    assert!(first.verify_request(&decode_as_released(&repeat_request(&second).encode())));
+    assert_eq!(repeat_request(&first).encode()[..59], released_bytes);
 }

@@ -54,12 +54,18 @@ struct Outcomes {
 
 impl Peer {
     pub(super) fn new(server: &Server, key: PublicKey, addresses: Vec<PeerAddress>) -> Self {
+        let signing_key = addresses.iter().find_map(|address| address.signing_key);
         Self {
             key,
-            signing_key: addresses.iter().find_map(|address| address.signing_key),
+            signing_key,
             machines: OnceLock::new(),
             addresses,
-            authenticator: Arc::new(PeerAuthenticator::new(&server.genesis_hash, &server.key_pair, &key)),
+            authenticator: Arc::new(PeerAuthenticator::new(
+                &server.genesis_hash,
+                &server.key_pair,
+                &key,
+                signing_key.as_ref(),
+            )),
             inbound_limit: Arc::new(RateLimit::new()),
             inbound_links: Mutex::default(),
             outcomes: Mutex::default(),

@@ -21,11 +21,13 @@ async fn exchange_request(node: &Fixture, client: &Client<'_>, request: PeerRequ
 
 fn create_peer_request(node: &Fixture, key_byte: u8, cookie: Cookie) -> PeerRequest {
     let key_pair = KeyPair::from_private_key([key_byte; 32]);
-    PeerAuthenticator::new(&node.consensus.genesis().hash, &key_pair, &node.address.key).create_request(
-        Tag::default(),
-        rand::random(),
-        cookie,
+    PeerAuthenticator::new(
+        &node.consensus.genesis().hash,
+        &key_pair,
+        &node.address.key,
+        node.address.signing_key.as_ref(),
     )
+    .create_request(Tag::default(), rand::random(), cookie)
 }
 
 #[tokio::test]
