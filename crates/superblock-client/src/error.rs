@@ -4,7 +4,7 @@ use std::{io, path::PathBuf};
 
 use superblock_chain::{Hash, ValidationError};
 use superblock_client_core::state::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT};
-use superblock_wire::FileError;
+use superblock_wire::{FileError, PeerListError};
 
 /// A mistake in the setup or in an argument. What peers do never causes one: that is an undecided sync.
 #[derive(Debug, thiserror::Error)]
@@ -17,6 +17,12 @@ pub enum ClientError {
     Transaction(ValidationError),
     #[error("the network file lists no peers, and none were given")]
     NoPeers,
+    #[error(transparent)]
+    PeerList(#[from] PeerListError),
+    #[error("no signed list applies: the network file names no publisher, or the options name the peers")]
+    NoPublisher,
+    #[error("the peer list is in use, but it could not be saved: {0}")]
+    UnsavedList(String),
     #[error(
         "the state is full of sends that are not stable (at most {maximum_count}, with {maximum_byte_count} bytes): sync, or withdraw some"
     )]

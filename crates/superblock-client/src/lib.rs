@@ -44,4 +44,4 @@ pub use state::import_chain;
 pub use superblock_chain::{BlockReference, Hash};
 pub use superblock_client_core::sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason};
 pub use superblock_net::{StoredFile, dial::Resolver};
-pub use superblock_wire::{NetworkFile, PeerAddress, SendRefusal};
+pub use superblock_wire::{NetworkFile, PeerAddress, PeerListError, PublicKey, SendRefusal};

@@ -4,8 +4,8 @@ use superblock_chain::Work;
 use superblock_proof::{Proof, compute_limited_score};
 
 use crate::{
-    ClaimState, Evidence, FORK_SAMPLE_COUNT, PeerIndex, RequestId, StoredTipRelation, TipIndex, UnbeatenTip,
-    UndecidedReason, VerifiedChain, chain::compute_recent_difficulty,
+    ClaimState, Evidence, FORK_SAMPLE_COUNT, FloorGap, PeerIndex, RequestId, StoredTipRelation, TipIndex,
+    UnbeatenTip, UndecidedReason, VerifiedChain, chain::compute_recent_difficulty,
 };
 
 /// The first condition of [`Evidence::check_adoption`] that a tip does not meet.
@@ -28,6 +28,10 @@ pub enum Missing {
     },
     /// It has not beaten these tips, which unready peers know of, and lacks the supporter quorum to overrule them.
     KnownTips(Vec<UnbeatenTip>),
+    /// It has not beaten the tips of a majority of the monitors.
+    Floor(Vec<FloorGap>),
+    /// A drawn machine is unheard or unready, and too few monitors have been heard to replace it.
+    Attestations,
     /// Further peers must be drawn, or a window is open.
     Claims,
     /// Too few peers have answered.
@@ -43,6 +47,7 @@ impl Evidence {
     ///
     /// The chain has at least the real work of each claim that has arrived and is not refuted, except with
     /// probability `2^-security_bits`, unless it is a recent ancestor of that claim or the claim was overruled.
+    /// With monitors, it also has the work that a majority of them has attested, or else every drawn machine has been heard.
     pub fn check_adoption(&self, winner: TipIndex, unix_time: u64) -> Result<VerifiedChain, Missing> {
         let tip = self.get_tip(winner);
         require_condition(!self.is_over_budget, Missing::Eligibility(UndecidedReason::HeaderBudget))?;
@@ -88,10 +93,18 @@ impl Evidence {
         {
             return Err(Missing::KnownTips(unbeaten));
         }
+        if self.is_attested() {
+            let gaps = self.list_floor_gaps(winner, proof);
+            require_condition(gaps.is_empty(), Missing::Floor(gaps))?;
+        }
         require_condition(
             self.list_awaited_machines(Some(winner)).next().is_none()
                 && self.count_missing_peers(|_| true) == 0,
             Missing::Claims,
+        )?;
+        require_condition(
+            !self.has_monitors() || self.is_attested() || self.has_heard_all_machines(winner),
+            Missing::Attestations,
         )?;
         self.check_quorum().map_err(Missing::Quorum)?;
 

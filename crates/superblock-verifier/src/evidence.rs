@@ -4,11 +4,11 @@ use std::{cmp::Reverse, collections::BTreeSet};
 
 use superblock_chain::{Consensus, Hash, Header};
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
-use superblock_wire::{Claim, ClaimDetails, PublicKey, SigningKey, message::list_named_ancestors};
+use superblock_wire::{Claim, ClaimDetails, Complaint, PublicKey, SigningKey, message::list_named_ancestors};
 
 use crate::{
-    HEADER_BUDGET, KnownTipRecord, Policy, RequestId, StoredChain, Tip, WrongReply, stalls::ClaimMachines,
-    tip::NamedBlock,
+    HEADER_BUDGET, KnownTipRecord, Policy, RequestId, StoredChain, Tip, WrongReply, monitors::Monitor,
+    stalls::ClaimMachines, tip::NamedBlock,
 };
 
 /// Identifies a peer by its position in the draw.
@@ -53,6 +53,10 @@ pub struct Peer {
     /// Whether any request has gone to it, or has named it to a relay.
     pub is_asked: bool,
     has_claimed: bool,
+    /// Whether the monitors' marks have left it out of the draw.
+    pub is_excluded: bool,
+    /// The machines that have answered directly while they were ready.
+    pub(crate) ready_replicas: BTreeSet<usize>,
     /// Whether it takes part only because of a claim from before the current list.
     pub(crate) is_delisted: bool,
     /// Whether its name may have further machines.
@@ -119,6 +123,8 @@ pub struct ClaimRecord {
     pub is_inherited: bool,
     /// Whether it can be overruled.
     pub state: ClaimState,
+    /// Its signed form, if its nonce derives from an attestation.
+    pub complaint: Option<Box<Complaint>>,
     pub(crate) machines: ClaimMachines,
 }
 
@@ -144,9 +150,11 @@ pub struct Evidence {
     pub(crate) consensus: Consensus,
     pub(crate) policy: Policy,
     pub(crate) stored: Option<StoredChain>,
-    /// The whole list, of which the first `drawn_count` have been drawn.
+    /// The whole list. Those before `draw_position` have been drawn or excluded.
     pub(crate) peers: Vec<Peer>,
-    pub(crate) drawn_count: usize,
+    pub(crate) draw_position: usize,
+    pub(crate) monitors: Vec<Monitor>,
+    pub(crate) has_applied_marks: bool,
     pub(crate) claims: Vec<ClaimRecord>,
     pub(crate) tips: Vec<Tip>,
     pub(crate) is_over_budget: bool,
@@ -171,6 +179,8 @@ impl Evidence {
             windows: vec![Window::Open; candidate.replica_count.max(1)],
             is_asked: false,
             has_claimed: false,
+            is_excluded: false,
+            ready_replicas: BTreeSet::new(),
             is_delisted: false,
             is_unresolved: false,
             addressless_replicas: BTreeSet::new(),
@@ -187,7 +197,9 @@ impl Evidence {
             policy,
             stored,
             peers: candidates.iter().map(create_peer).collect(),
-            drawn_count: 0,
+            draw_position: 0,
+            monitors: Vec::new(),
+            has_applied_marks: false,
             claims: Vec::new(),
             tips: Vec::new(),
             is_over_budget: false,
@@ -227,6 +239,7 @@ impl Evidence {
                 is_late: true,
                 is_inherited: false,
                 state: ClaimState::Standing,
+                complaint: None,
                 machines: ClaimMachines::default(),
             });
             self.claims.len() - 1
@@ -252,6 +265,7 @@ impl Evidence {
         if let Origin::Machine { replica, ends_window } = origin {
             record.replica = Some(replica);
             record.machines.claimants.insert(replica);
+            peer.ready_replicas.extend(claim.is_ready.then_some(replica));
             record.is_late &= !ends_window
                 || std::mem::replace(&mut peer.windows[replica], Window::Answered) != Window::Open;
         }
@@ -335,7 +349,8 @@ impl Evidence {
 
     /// Returns the peers that have been drawn, the skipped ones included.
     pub fn list_drawn_peers(&self) -> impl Iterator<Item = (PeerIndex, &Peer)> + Clone {
-        self.peers[..self.drawn_count].iter().enumerate().map(|(index, peer)| (PeerIndex(index), peer))
+        let peers = self.peers[..self.draw_position].iter().enumerate();
+        peers.filter(|(_, peer)| !peer.is_excluded).map(|(index, peer)| (PeerIndex(index), peer))
     }
 
     /// Returns the facts about `tip`.

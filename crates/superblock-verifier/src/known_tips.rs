@@ -8,7 +8,7 @@ use crate::{
     ClaimRecord, Evidence, PeerIndex, RequestId, Requirement, TipIndex, evidence::Origin, tip::NamedBlock,
 };
 
-/// What a tip lacks against one [`KnownTip`].
+/// What a tip lacks against one [`KnownTip`], or against the tip of a monitor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KnownTipGap {
     /// It has less work, or the tip is [`KnownTip::UNHEARD`]. Nothing shows whether it is an ancestor of the known tip, or
@@ -149,8 +149,6 @@ impl Evidence {
         unbeaten.collect()
     }
 
-    /// The audit starts after the known tip's ancestor or the claimed tip, if `winner` has one of them. A false ancestor
-    /// can only weaken its own entry.
     fn find_known_tip_gap(
         &self,
         winner: TipIndex,
@@ -158,20 +156,37 @@ impl Evidence {
         claim: &ClaimRecord,
         known: &KnownTip,
     ) -> Option<KnownTipGap> {
-        let (tip, claimed_block) = (self.get_tip(winner), self.get_tip(claim.tip).to_named_block());
-        let is_recent = |named: NamedBlock| {
-            named.0 >= self.consensus.get_stable_height(tip.block.height)
-                && tip.check_ancestor(named) == Some(true)
-        };
-        if tip.block.work < known.work || *known == KnownTip::UNHEARD {
+        if *known == KnownTip::UNHEARD {
             return Some(KnownTipGap::Work);
         }
-        if known.ancestor.is_some_and(is_recent) || is_recent(claimed_block) {
+        let blocks =
+            Vec::from_iter(known.ancestor.into_iter().chain([self.get_tip(claim.tip).to_named_block()]));
+        self.find_gap(winner, proof, known.work, &blocks, &blocks)
+    }
+
+    /// Returns what `winner` lacks against a chain that has `work` and the blocks `ancestors`. Unless one of those is among its last
+    /// k blocks, it is audited after the first of `starts` that it has, or after genesis. A false block can only weaken its own chain.
+    pub(crate) fn find_gap(
+        &self,
+        winner: TipIndex,
+        proof: &Proof,
+        work: Work,
+        ancestors: &[NamedBlock],
+        starts: &[NamedBlock],
+    ) -> Option<KnownTipGap> {
+        let tip = self.get_tip(winner);
+        let is_recent = |named: &NamedBlock| {
+            named.0 >= self.consensus.get_stable_height(tip.block.height)
+                && tip.check_ancestor(*named) == Some(true)
+        };
+        if tip.block.work < work {
+            return Some(KnownTipGap::Work);
+        }
+        if ancestors.iter().any(is_recent) {
             return None;
         }
         let mut start = self.consensus.genesis().to_reference();
-        let named_blocks = known.ancestor.into_iter().chain([claimed_block]);
-        for (height, short_hash) in named_blocks.filter(|(height, _)| *height <= tip.block.height) {
+        for &(height, short_hash) in starts.iter().filter(|(height, _)| *height <= tip.block.height) {
             let Some(block) = tip.opened_blocks.get(&height) else { return Some(KnownTipGap::Block(height)) };
             if block.hash.0.starts_with(&short_hash) {
                 start = *block;
@@ -183,7 +198,7 @@ impl Evidence {
         if !tip.has_opened(fork_height) {
             return Some(KnownTipGap::Block(fork_height));
         }
-        let requirement = Requirement { start, work: known.work, rival: None };
+        let requirement = Requirement { start, work, rival: None };
         (!self.meets_requirement(winner, &requirement)).then_some(KnownTipGap::Audit(requirement))
     }
 }

@@ -16,6 +16,7 @@
 //! | `peers` | who must be heard, and who supports a tip |
 //! | `fork`, `audit` | the comparison of a tip with a lighter one |
 //! | `known_tips` | the comparison with the tips that unready peers know of |
+//! | `monitors` | the floor, and the marks that exclude peers from the draw |
 //! | `chain` | the stable tip, confirmations and the stored floor |
 
 mod audit;
@@ -25,6 +26,7 @@ mod clock;
 mod evidence;
 mod fork;
 mod known_tips;
+mod monitors;
 mod peers;
 mod policy;
 mod reason;
@@ -46,6 +48,7 @@ pub use clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD};
 pub use evidence::{Candidate, ClaimRecord, ClaimState, Evidence, Peer, PeerIndex, TipIndex, Window};
 pub use fork::{Fork, compute_work_ratio};
 pub use known_tips::{KnownTipGap, KnownTipRecord, UnbeatenTip};
+pub use monitors::FloorGap;
 pub use peers::Support;
 pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, OPTIONAL_HEADER_LIMIT, Policy, WIDE_SAMPLE_SIZE};
 pub use reason::{UndecidedReason, WrongReply};

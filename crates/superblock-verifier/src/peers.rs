@@ -52,16 +52,25 @@ impl Evidence {
         self.claims.iter().filter(move |claim| claim.peer == peer)
     }
 
+    /// Returns the number of peers that no mark has excluded.
+    pub fn count_eligible_peers(&self) -> usize {
+        self.peers.iter().filter(|peer| !peer.is_excluded).count()
+    }
+
+    pub(crate) fn is_drawn(&self, peer: PeerIndex) -> bool {
+        peer.0 < self.draw_position && !self.peers[peer.0].is_excluded
+    }
+
     /// Returns the number of peers that can still be drawn.
     pub fn count_undrawn_peers(&self) -> usize {
-        self.peers.len().min(MAXIMUM_ASKED_PEERS) - self.drawn_count
+        self.count_eligible_peers().min(MAXIMUM_ASKED_PEERS) - self.list_drawn_peers().count()
     }
 
     /// Returns the number of peers to draw until the whole list, or 32 of it, has been drawn.
     pub fn count_widening_peers(&self) -> usize {
         WIDE_SAMPLE_SIZE
             .max(self.policy.peer_count)
-            .saturating_sub(self.drawn_count)
+            .saturating_sub(self.list_drawn_peers().count())
             .min(self.count_undrawn_peers())
     }
 
@@ -99,26 +108,43 @@ impl Evidence {
         self.peers[endpoint.peer].addressless_replicas.contains(&endpoint.replica)
     }
 
-    /// Returns the machines whose windows are open. A claim answers for them only if it supports `winner`, is not
-    /// behind it, and [may do so](Self::accepts_any_machine).
-    pub fn list_awaited_machines(&self, winner: Option<TipIndex>) -> impl Iterator<Item = Endpoint> {
-        let is_support = move |claim: &ClaimRecord| {
-            // The winner could be a short fork from the tip of a machine that lags. A relay can choose such a machine
-            // even if the client knows only one of that peer.
-            let is_behind = |winner| self.get_tip(claim.tip).block.work < self.get_tip(winner).block.work;
-            winner.is_some_and(|winner| {
-                self.is_support(claim, winner, RequestId::default()) && !is_behind(winner)
+    /// Returns whether a claim of `peer` answers for all its machines: it supports `winner`, is not behind it, and
+    /// [may do so](Self::accepts_any_machine).
+    fn has_sufficient_claim(&self, peer: PeerIndex, winner: TipIndex) -> bool {
+        // The winner could be a short fork from the tip of a machine that lags. A relay can choose such a machine
+        // even if the client knows only one of that peer.
+        self.accepts_any_machine(peer)
+            && self.list_peer_claims(peer).any(|claim| {
+                self.is_support(claim, winner, RequestId::default())
+                    && self.get_tip(claim.tip).block.work >= self.get_tip(winner).block.work
             })
-        };
+    }
+
+    /// Returns whether every drawn machine of a listed, unrefuted peer has answered and is ready.
+    pub(crate) fn has_heard_all_machines(&self, winner: TipIndex) -> bool {
+        self.list_drawn_peers().all(|(index, peer)| {
+            peer.is_delisted
+                || peer.wrong_reply.is_some()
+                || (peer.ready_replicas.len() == peer.windows.len() && !peer.is_unresolved)
+                || self.has_sufficient_claim(index, winner)
+        })
+    }
+
+    /// Returns the machines whose windows are open, unless a claim of their peer answers for them in support of `winner`.
+    /// The monitors' floor replaces the window of a machine that [cannot be attempted](Self::lacks_address).
+    pub fn list_awaited_machines(&self, winner: Option<TipIndex>) -> impl Iterator<Item = Endpoint> {
         let peers = self.list_unskipped_peers().filter(move |(index, peer)| {
             peer.wrong_reply.is_none()
                 && peer.windows.contains(&Window::Open)
-                && !(self.accepts_any_machine(*index) && self.list_peer_claims(*index).any(is_support))
+                && !winner.is_some_and(|winner| self.has_sufficient_claim(*index, winner))
         });
-        peers.flat_map(|(PeerIndex(index), peer)| {
-            let replicas = (0..peer.windows.len()).filter(|replica| peer.windows[*replica] == Window::Open);
-            replicas.map(move |replica| Endpoint { peer: index, replica })
-        })
+        peers
+            .flat_map(|(PeerIndex(index), peer)| {
+                let replicas =
+                    (0..peer.windows.len()).filter(|replica| peer.windows[*replica] == Window::Open);
+                replicas.map(move |replica| Endpoint { peer: index, replica })
+            })
+            .filter(|endpoint| !(self.lacks_address(*endpoint) && self.is_attested()))
     }
 
     /// Checks that more than half of the asked peers of the current list have answered.

@@ -30,6 +30,12 @@ pub enum UndecidedReason {
     BelowMinimumWork { work: Work, minimum_work: Work },
     #[error("{} of the drawn machines could not be asked, because a lookup gave no usable address", machines.len())]
     UnresolvedName { machines: Vec<Endpoint> },
+    #[error(
+        "the best chain offered has work {work}, and has not beaten the monitors' tip with work {attested_work}"
+    )]
+    BelowAttestedWork { work: Work, attested_work: Work },
+    #[error("a drawn machine was unheard or unready, and too few monitors were heard")]
+    Unattested,
     #[error("the best chain is held only by peers that are still catching up")]
     NoReadyPeer,
     #[error(
@@ -69,6 +75,8 @@ impl UndecidedReason {
             Self::BelowStoredWork { .. } => "below_stored_work",
             Self::BelowMinimumWork { .. } => "below_minimum_work",
             Self::UnresolvedName { .. } => "unresolved_name",
+            Self::BelowAttestedWork { .. } => "below_attested_work",
+            Self::Unattested => "unattested",
             Self::NoReadyPeer => "no_ready_peer",
             Self::StaleChain { .. } => "stale_chain",
             Self::FutureChain { .. } => "future_chain",

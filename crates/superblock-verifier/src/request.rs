@@ -7,8 +7,13 @@ use std::collections::BTreeSet;
 use superblock_chain::Work;
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, OpeningRequest, ProofError, Segment};
 use superblock_wire::{
-    MARKED_DETAILS_REQUEST, Request, Response, encode,
-    message::{MAXIMUM_MESSAGE_BYTES, SEGMENT_HEADER_LIMIT, UPDATE_HEADER_LIMIT, encode_batch, shorten_hash},
+    MARKED_DETAILS_REQUEST, Request, Response,
+    datagram::Nonce,
+    encode,
+    message::{
+        MAXIMUM_MESSAGE_BYTES, SEGMENT_HEADER_LIMIT, UPDATE_HEADER_LIMIT, encode_batch, encode_signed_batch,
+        shorten_hash,
+    },
     relay::MAXIMUM_RELAYED_CLAIMS_BYTES,
 };
 
@@ -74,6 +79,7 @@ pub(crate) struct ExpectedSegment {
 pub(crate) enum Expected {
     Details,
     Claim,
+    SignedClaim,
     RelayedClaims,
     Segment(ExpectedSegment),
     Ancestry,
@@ -223,8 +229,13 @@ fn build_proof_question(tip: &Tip, ProofRange { after_height, header_limit }: Pr
     }
 }
 
-/// Returns the batch with the first of `questions`, and the number of those that fit in it.
-pub(crate) fn encode_questions(tip: Option<&Tip>, questions: &[Question]) -> (Vec<u8>, usize) {
+/// Returns the batch with the first of `questions`, and the number of those that fit in it. With a `nonce`, a
+/// node that lacks `tip` signs its own.
+pub(crate) fn encode_questions(
+    tip: Option<&Tip>,
+    nonce: Option<Nonce>,
+    questions: &[Question],
+) -> (Vec<u8>, usize) {
     let mut requests: Vec<_> = questions
         .iter()
         .map(|question| match &question.request {
@@ -232,10 +243,12 @@ pub(crate) fn encode_questions(tip: Option<&Tip>, questions: &[Question]) -> (Ve
             request => encode(request),
         })
         .collect();
-    (
-        encode_batch(tip.map(|tip| shorten_hash(&tip.block.hash)), &mut requests),
-        questions.len() - requests.len(),
-    )
+    let tip = tip.map(|tip| shorten_hash(&tip.block.hash));
+    let batch = match tip.zip(nonce) {
+        Some((tip, nonce)) => encode_signed_batch(nonce, tip, &mut requests),
+        None => encode_batch(tip, &mut requests),
+    };
+    (batch, questions.len() - requests.len())
 }
 
 impl Evidence {
@@ -256,7 +269,9 @@ impl Evidence {
             });
         }
         if !questions.is_empty() {
-            questions.truncate(encode_questions(Some(tip), &questions).1);
+            questions.truncate(
+                encode_questions(Some(tip), self.has_monitors().then(Nonce::default), &questions).1,
+            );
         }
         questions
     }

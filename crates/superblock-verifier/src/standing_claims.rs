@@ -82,7 +82,7 @@ impl Evidence {
     pub(crate) fn inherit_claim(&mut self, claim: &StandingClaim) {
         let mut peers = self.peers.iter().take(MAXIMUM_ASKED_PEERS);
         let peer = peers.position(|peer| peer.candidate.key == claim.key).expect("the claimant can be drawn");
-        self.drawn_count = self.drawn_count.max(peer + 1);
+        self.draw_position = self.draw_position.max(peer + 1);
         let tip =
             self.insert_tip(claim.header, claim.hash).expect("an earlier sync has validated the header");
         let index = self.insert_claim(PeerIndex(peer), tip, claim.ancestors, RequestId::default());

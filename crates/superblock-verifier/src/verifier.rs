@@ -9,16 +9,18 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Consensus, Work};
 use superblock_proof::Update;
 use superblock_wire::{
-    ClaimDetails, KnownTip, Request, Response,
+    ClaimDetails, Complaint, KnownTip, NonceSeed, RelayedAttestations, Request, Response,
     datagram::{Nonce, SignedClaim},
     decode, mark_nonce,
+    message::MAXIMUM_SIGNED_CLAIM_BYTES,
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest, RelayedClaims, shorten_key},
 };
 
 use crate::{
-    Candidate, ClaimKind, Endpoint, Evidence, MAXIMUM_ASKED_PEERS, Peer, PeerIndex, Policy, RequestId, Round,
-    StandingClaim, StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
+    Candidate, ClaimKind, Endpoint, Evidence, Peer, PeerIndex, Policy, RequestId, Round, StandingClaim,
+    StoredChain, TimeLimit, Timeouts, TipIndex, Window, WrongReply,
     evidence::Origin,
+    monitors::Monitor,
     replies::create_unrequested_error,
     request::{Expected, Question, encode_questions, list_claim_questions},
 };
@@ -31,6 +33,8 @@ const READ_DELAY: Duration = Duration::from_millis(20);
 struct RequestState {
     endpoint: Endpoint,
     nonce: Nonce,
+    /// The origin of `nonce`, if that derives from attestations.
+    nonce_seed: Option<NonceSeed>,
     /// Whether it is the first request for the machine's claim.
     ends_window: bool,
     /// Whether it has been opened without the datagrams that its machine must get before its window closes.
@@ -67,6 +71,8 @@ pub struct Verifier {
     requests: BTreeMap<RequestId, RequestState>,
     /// The requests that have just timed out, each with the link time at which that takes effect.
     expired_requests: Vec<(Duration, RequestId)>,
+    /// The nonces of the unanswered requests for attestations.
+    attestation_nonces: Vec<Nonce>,
     /// Whether the timers have been restarted for the first answer.
     has_answer: bool,
     defers_datagrams: bool,
@@ -90,11 +96,51 @@ impl Verifier {
             timeouts: Timeouts::default(),
             requests: BTreeMap::new(),
             expired_requests: Vec::new(),
+            attestation_nonces: Vec::new(),
             has_answer: false,
             defers_datagrams: false,
             overload_deadline: Duration::ZERO,
             generator: StdRng::from_seed(seed),
         }
+    }
+
+    /// Adds the `monitors` of the list to a new sync. With any, only signed claims count, and no claim can be overruled.
+    pub fn with_monitors(mut self, monitors: &[Candidate]) -> Self {
+        self.evidence.monitors = monitors.iter().copied().map(Monitor::new).collect();
+        if !monitors.is_empty() {
+            self.evidence.policy.supporter_count = usize::MAX;
+            self.evidence.peers.iter_mut().for_each(|peer| peer.candidate.is_remembered = false);
+        }
+        self
+    }
+
+    /// Returns a new request for the attestations of all monitors. Any node can relay it.
+    pub fn create_attestation_request(&mut self) -> RelayRequest {
+        let nonce = self.generator.random();
+        self.attestation_nonces.push(nonce);
+        let keys = self.evidence.monitors.iter().map(|monitor| shorten_key(&monitor.candidate.key));
+        RelayRequest { nonce, peers: keys.collect() }
+    }
+
+    /// Adds those attestations of `relayed` that are valid for the request with `nonce`, unless that has had its answer.
+    pub fn add_attestations(&mut self, nonce: Nonce, relayed: &RelayedAttestations) {
+        let request = self.attestation_nonces.extract_if(.., |other| *other == nonce).next();
+        let Some(root) = request.and_then(|nonce| relayed.compute_root(&nonce)) else { return };
+        let genesis = self.evidence.consensus.genesis().hash;
+        for (index, signed) in relayed.list_attestations() {
+            if let Some(Monitor { candidate: Candidate { key, signing_key: Some(signing_key), .. }, .. }) =
+                self.evidence.monitors.get(index)
+                && let Some(attestation) = signed.verify(&genesis, key, signing_key, &root)
+            {
+                self.evidence.add_attestation(index, attestation);
+            }
+        }
+    }
+
+    /// Leaves the peers that a majority of the monitors marks out of all further draws. Only the first call has an effect,
+    /// so that nobody who sees the draw can still change it.
+    pub fn exclude_marked_peers(&mut self) {
+        self.evidence.exclude_marked_peers();
     }
 
     /// Returns what the sync has learned.
@@ -114,9 +160,10 @@ impl Verifier {
 
     /// Draws the next candidate, if any is left. It must be heard, unless it is remembered and never asked.
     pub fn draw_peer(&mut self) -> Option<PeerIndex> {
-        let index = Some(self.evidence.drawn_count)
-            .filter(|index| *index < self.evidence.peers.len().min(MAXIMUM_ASKED_PEERS))?;
-        self.evidence.drawn_count += 1;
+        let Evidence { peers, draw_position, .. } = &self.evidence;
+        let index = (*draw_position..peers.len()).find(|index| !peers[*index].is_excluded);
+        let index = index.filter(|_| self.evidence.count_undrawn_peers() > 0)?;
+        self.evidence.draw_position = index + 1;
         Some(PeerIndex(index))
     }
 
@@ -125,7 +172,7 @@ impl Verifier {
     ///
     /// # Panics
     ///
-    /// Panics unless the claimant is among the first [`MAXIMUM_ASKED_PEERS`] candidates.
+    /// Panics unless the claimant is among the first [`MAXIMUM_ASKED_PEERS`](crate::MAXIMUM_ASKED_PEERS) candidates.
     pub fn inherit_claim(&mut self, claim: &StandingClaim) {
         self.evidence.inherit_claim(claim);
     }
@@ -184,16 +231,19 @@ impl Verifier {
         questions: Vec<Question>,
         limit: TimeLimit,
     ) -> RequestId {
-        assert!(endpoint.peer < self.evidence.drawn_count, "{endpoint:?} has not been drawn");
+        assert!(self.evidence.is_drawn(PeerIndex(endpoint.peer)), "{endpoint:?} has not been drawn");
         let id = self.timeouts.open_request(
             endpoint,
             limit,
             self.evidence.uses_datagrams(PeerIndex(endpoint.peer)),
         );
         self.evidence.peers[endpoint.peer].is_asked = true;
+        let (salt, challenges) = (self.generator.random(), self.evidence.list_challenges());
+        let nonce_seed = (!challenges.is_empty()).then_some(NonceSeed { salt, challenges });
         let state = RequestState {
             endpoint,
-            nonce: mark_nonce(self.generator.random()),
+            nonce: nonce_seed.as_ref().map_or(mark_nonce(salt), NonceSeed::derive_nonce),
+            nonce_seed,
             ends_window: false,
             lacks_datagrams: false,
             relayed_peers: Vec::new(),
@@ -228,8 +278,13 @@ impl Verifier {
         if ends_window && !lacks_datagrams {
             self.timeouts.set_overload_deadline(id, self.overload_deadline);
         }
+        let has_monitors = self.evidence.has_monitors();
         let state = self.get_request_mut(id);
         (state.ends_window, state.lacks_datagrams) = (ends_window, lacks_datagrams);
+        if has_monitors {
+            let request = Request::SignedClaim { nonce: state.nonce };
+            state.questions = vec![Question { request, responses: vec![Expected::SignedClaim] }];
+        }
         id
     }
 
@@ -256,8 +311,10 @@ impl Verifier {
     pub fn open_relay_request(&mut self, endpoint: Endpoint, peers: &BTreeSet<PeerIndex>) -> RequestId {
         let id = self.open_request(endpoint, None, Vec::new(), self.evidence.policy.get_claim_limit());
         let peers: Vec<_> = peers
-            .range(..PeerIndex(self.evidence.drawn_count))
-            .filter(|peer| self.evidence.peers[peer.0].candidate.signing_key.is_some())
+            .iter()
+            .filter(|peer| {
+                self.evidence.is_drawn(**peer) && self.evidence.peers[peer.0].candidate.signing_key.is_some()
+            })
             .take(MAXIMUM_RELAYED_PEERS)
             .copied()
             .collect();
@@ -314,16 +371,18 @@ impl Verifier {
         for Question { request, responses } in questions {
             pending.extend(responses.iter().map(|expected| (request.clone(), expected.clone())));
         }
-        let RequestState { tip, questions, .. } = &self.requests[&id];
-        encode_questions(tip.map(|tip| self.evidence.get_tip(tip)), questions).0
+        let RequestState { tip, questions, nonce, .. } = &self.requests[&id];
+        let nonce = self.evidence.has_monitors().then_some(*nonce);
+        encode_questions(tip.map(|tip| self.evidence.get_tip(tip)), nonce, questions).0
     }
 
     /// Returns the size limit of the next response of that attempt, or 0 if it has had all of them.
     pub fn get_read_limit(&self, id: RequestId) -> usize {
         let RequestState { tip, pending, .. } = &self.requests[&id];
-        pending
-            .front()
-            .map_or(0, |(_, expected)| expected.compute_byte_limit(tip.map(|tip| self.evidence.get_tip(tip))))
+        let signed_claim_limit = if self.evidence.has_monitors() { MAXIMUM_SIGNED_CLAIM_BYTES } else { 0 };
+        pending.front().map_or(0, |(_, expected)| {
+            expected.compute_byte_limit(tip.map(|tip| self.evidence.get_tip(tip))).max(signed_claim_limit)
+        })
     }
 
     fn record_answer(&mut self, id: RequestId, is_answered: impl Fn(&Request) -> bool) {
@@ -387,13 +446,24 @@ impl Verifier {
                 self.add_relayed_claims(id, &relayed);
                 return Ok(());
             }
-            (_, Response::UnknownTip { claim, details }) if state.tip.is_some() => {
-                let new_tip = evidence.add_claim(peer, origin, id, &claim, &details)?;
-                state.pending.clear();
-                state.is_tip_unknown = true;
-                if let Some(claim_index) = state.claim {
-                    evidence.record_unknown_tip(claim_index, state.endpoint.replica, new_tip);
+            (_, Response::SignedClaim { signed, known_tips })
+                if evidence.has_monitors()
+                    && (state.tip.is_some() || matches!(expected, Expected::SignedClaim)) =>
+            {
+                let tip = self.verify_claim(peer, id, None, &signed.with_known_tips(known_tips));
+                let tip =
+                    tip.ok_or_else(|| WrongReply::Malformed("it sent an invalid signed claim".to_owned()))?;
+                match expected {
+                    Expected::SignedClaim => self.record_answer(id, |_| true),
+                    _ => self.record_unknown_tip(id, tip),
                 }
+                return Ok(());
+            }
+            (_, Response::UnknownTip { claim, details })
+                if state.tip.is_some() && !evidence.has_monitors() =>
+            {
+                let new_tip = evidence.add_claim(peer, origin, id, &claim, &details)?;
+                self.record_unknown_tip(id, new_tip);
                 return Ok(());
             }
             (_, response) => {
@@ -410,13 +480,22 @@ impl Verifier {
         Ok(())
     }
 
+    /// Ends the attempt at the round `id`, whose machine has claimed `new_tip` in place of the round's tip.
+    fn record_unknown_tip(&mut self, id: RequestId, new_tip: TipIndex) {
+        let state = self.get_request_mut(id);
+        state.pending.clear();
+        state.is_tip_unknown = true;
+        if let (Some(claim_index), replica) = (state.claim, state.endpoint.replica) {
+            self.evidence.record_unknown_tip(claim_index, replica, new_tip);
+        }
+    }
+
     /// Adds `signed`, and returns true, if it is a valid claim of the machine of `id` for that request's nonce.
     /// The request may have ended.
     pub fn add_signed_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
         let state = &self.requests[&id];
         let is_claim_request = state.tip.is_none();
-        let is_valid =
-            self.verify_claim(PeerIndex(state.endpoint.peer), state.get_origin(), id, state.nonce, signed);
+        let is_valid = self.verify_claim(PeerIndex(state.endpoint.peer), id, None, signed).is_some();
         self.record_answer(id, |_| is_valid && is_claim_request);
         is_valid
     }
@@ -429,41 +508,42 @@ impl Verifier {
             std::mem::take(&mut self.get_request_mut(id).relayed_peers).into_iter().map(Some).collect();
         for (position, signed) in relayed.list_claims() {
             if let Some((peer, root)) = peers.get_mut(position).and_then(Option::take).zip(root) {
-                self.verify_claim(peer, Origin::Relay, id, root, &signed);
+                self.verify_claim(peer, id, Some((relayed, root)), &signed);
             }
         }
         self.record_answer(id, |_| true);
     }
 
-    /// Adds `signed`, and returns true, if it is a valid claim of `peer` for `nonce`.
+    /// Adds `signed`, and returns its tip, if it is a valid claim of `peer` for the request `id`. A relayed one comes with
+    /// its `relay`'s reply and the root of that.
     fn verify_claim(
         &mut self,
         peer: PeerIndex,
-        origin: Origin,
         id: RequestId,
-        nonce: Nonce,
+        relay: Option<(&RelayedClaims, Nonce)>,
         signed: &SignedClaim,
-    ) -> bool {
-        let (Candidate { key, signing_key, .. }, genesis) =
-            (self.evidence.peers[peer.0].candidate, self.evidence.consensus.genesis().hash);
-        let verified =
-            signing_key.and_then(|signing_key| signed.verify(&genesis, &key, &signing_key, &nonce));
-        let is_valid = verified.is_some_and(|(claim, details)| {
-            let Ok(tip) = self.evidence.add_claim(peer, origin, id, &claim, &details) else { return false };
-            match claim.is_ready {
-                true => self.evidence.expire_known_tips(peer, origin, id, signed.known_tips()),
-                false => self.evidence.add_known_tips(
-                    peer,
-                    tip,
-                    origin,
-                    signed.known_tips(),
-                    self.timeouts.next_id(),
-                ),
-            }
-            true
-        });
+    ) -> Option<TipIndex> {
+        let (state, evidence) = (&self.requests[&id], &mut self.evidence);
+        let (origin, nonce) =
+            relay.map_or((state.get_origin(), state.nonce), |(_, root)| (Origin::Relay, root));
+        let Candidate { key, signing_key, .. } = evidence.peers[peer.0].candidate;
+        let (claim, details) =
+            signed.verify(&evidence.consensus.genesis().hash, &key, &signing_key?, &nonce)?;
+        let tip = evidence.add_claim(peer, origin, id, &claim, &details).ok()?;
+        match claim.is_ready {
+            true => evidence.expire_known_tips(peer, origin, id, signed.known_tips()),
+            false => evidence.add_known_tips(peer, tip, origin, signed.known_tips(), self.timeouts.next_id()),
+        }
+        let index = evidence.find_claim(peer, tip).expect("the claim has been added");
+        let complaint = &mut evidence.claims[index].complaint;
+        if let Some(seed) = &state.nonce_seed
+            && (complaint.is_none() || !signed.known_tips().is_empty())
+        {
+            let relayed = relay.map(|(relayed, _)| relayed);
+            *complaint = Some(Complaint::new(&key, seed.clone(), relayed, signed.clone()).into());
+        }
         self.record_first_answer();
-        is_valid
+        Some(tip)
     }
 
     /// Adds the unauthenticated `body`, and returns true, if it answers `request`, a question of the round `id`.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use superblock_wire::datagram::{CHUNK_LENGTH, Chunk, MAXIMUM_BODY_LENGTH};
 
 /// What a chunk has done to its [`Body`].
-pub(super) enum Insertion {
+pub(crate) enum Insertion {
     Duplicate,
     Partial,
     Complete,
@@ -14,9 +14,9 @@ pub(super) enum Insertion {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Body {
+pub(crate) struct Body {
     /// Empty until the first chunk tells the length.
-    pub(super) bytes: Vec<u8>,
+    pub(crate) bytes: Vec<u8>,
     /// One bit for each chunk that has not arrived.
     missing_chunks: u64,
 }
@@ -34,7 +34,7 @@ impl Body {
         self.find_missing_range().end < self.bytes.len() as u32
     }
 
-    pub(super) fn insert_chunk(&mut self, Chunk { body_length, offset, bytes }: &Chunk) -> Insertion {
+    pub(crate) fn insert_chunk(&mut self, Chunk { body_length, offset, bytes }: &Chunk) -> Insertion {
         let is_probe = bytes.is_empty() && *offset == 0 && *body_length > 0;
         let is_aligned = offset.is_multiple_of(CHUNK_LENGTH)
             && offset < body_length

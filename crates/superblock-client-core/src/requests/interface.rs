@@ -63,6 +63,32 @@ pub enum Input<'a> {
     Timeout,
 }
 
+impl Input<'_> {
+    /// Returns the connection that it concerns.
+    pub(crate) fn get_connection(&self) -> Option<ConnectionId> {
+        match *self {
+            Self::UnsentRequest(connection)
+            | Self::Connected(connection)
+            | Self::Message(connection, _)
+            | Self::Disconnect { connection, .. } => Some(connection),
+            Self::Bytes { connection, .. } => connection,
+            _ => None,
+        }
+    }
+
+    /// Returns the index of the candidate that it concerns.
+    pub(crate) fn get_peer(&self) -> Option<usize> {
+        match *self {
+            Self::NoAddress(endpoint)
+            | Self::DatagramError(endpoint)
+            | Self::UnsentDatagram(endpoint)
+            | Self::Lookup { endpoint, .. } => Some(endpoint.peer),
+            Self::ReplicaCount { peer, .. } => Some(peer),
+            _ => self.get_connection().map(|connection| connection.endpoint.peer),
+        }
+    }
+}
+
 /// A protocol run without I/O.
 ///
 /// After creation and after each input, drain [`Self::poll_action`], check [`Self::poll_outcome`], and

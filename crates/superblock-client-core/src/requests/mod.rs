@@ -14,6 +14,7 @@ mod round_trip;
 mod streams;
 #[cfg(test)]
 mod tests;
+mod untracked;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -31,7 +32,8 @@ use superblock_wire::{
     relay::RelayRequest,
 };
 
-use self::{body::Body, datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};
+pub(crate) use self::body::{Body, Insertion};
+use self::{datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};
 
 /// A node accepts a cookie for at least 30 s.
 const COOKIE_LIFETIME: Duration = Duration::from_secs(27);

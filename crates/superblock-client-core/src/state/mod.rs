@@ -45,17 +45,19 @@ pub struct SignedList {
 }
 
 impl SignedList {
-    /// Returns the number of rotations since `publisher`, or `None` if the list does not verify, and then the version.
-    /// A list of a retired key never replaces one of its successor, whatever its version.
-    pub fn get_rank(&self, publisher: Option<ListPublisher>) -> (Option<usize>, u64) {
-        let rotation_count = SignedPeerList::parse(&self.bytes).ok().and_then(|list| {
+    /// Returns the number of rotations since `publisher`, or `None` if the list does not verify, then the version, and
+    /// whether it has its roles. A list of a retired key never replaces one of its successor, whatever its version.
+    pub fn get_rank(&self, publisher: Option<ListPublisher>) -> (Option<usize>, u64, bool) {
+        let list = SignedPeerList::parse(&self.bytes).ok();
+        let has_roles = list.as_ref().is_some_and(|list| !list.lacks_roles());
+        let rotation_count = list.and_then(|list| {
             let Some(ListPublisher { genesis_hash, key }) = publisher else {
                 return Some(list.rotations().len());
             };
             list.verify_any_format(&genesis_hash, &key).ok()?;
             Some(list.list_publishers().iter().rev().position(|signer| *signer == key).unwrap_or(0))
         });
-        (rotation_count, self.version)
+        (rotation_count, self.version, has_roles)
     }
 }
 

@@ -47,6 +47,7 @@ pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
             // Without UDP, the update that comes with the first claim saves a round trip.
             let includes_update = state.verifier.timeouts().next_id() == Default::default()
                 && state.evidence().stored().is_some()
+                && !state.evidence().has_monitors()
                 && !state.evidence().policy().uses_datagrams;
             state.open_claim_request(
                 endpoint,

@@ -147,7 +147,7 @@ impl SyncState {
                 peer.has_answered() || peer.is_skipped() || !peer.windows.contains(&Window::Open);
             peer.wrong_reply.is_some() || (is_resolved && !is_serving[index.0])
         });
-        2 * others.count() >= evidence.peers().len().min(WIDE_SAMPLE_SIZE)
+        2 * others.count() >= evidence.count_eligible_peers().min(WIDE_SAMPLE_SIZE)
     }
 
     /// Returns whether the machines that serve `tip` may merely be overloaded. During congestion, claims are of different ages, so

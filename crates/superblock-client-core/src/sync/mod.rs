@@ -5,16 +5,19 @@
 //!
 //! | module | job |
 //! |---|---|
+//! | `monitors` | the attestations before the draw and after it, and complaints |
 //! | `plan` | what to ask next: screens, the fork search, audits, further peers |
 //! | `claims`, `rounds` | which machines get those requests |
 //! | `retry` | when each request is sent, and by which carrier |
 //! | `congestion` | whether the nodes report an overload |
 //! | `state`, `machines` | the open requests, and how each machine has answered |
 
+mod candidates;
 mod claims;
 mod congestion;
 mod first_answer;
 mod machines;
+mod monitors;
 mod options;
 mod plan;
 #[cfg(feature = "random-policy")]
@@ -26,6 +29,7 @@ mod state;
 
 use std::time::Duration;
 
+pub use candidates::CandidateList;
 pub use options::{SyncOptions, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 pub use report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
@@ -38,6 +42,7 @@ pub use superblock_verifier::{
 use superblock_verifier::{Evidence, Missing, PeerIndex, StandingClaim, TipIndex, Verifier};
 
 use self::{
+    monitors::{MonitorClient, Preparation},
     plan::{Plan, build_plan},
     retry::RetryPolicy,
     state::SyncState,
@@ -66,8 +71,13 @@ pub struct SyncMachine {
     state: SyncState,
     plan: Plan,
     retry_policy: RetryPolicy,
+    /// `None` for a list without monitors.
+    monitor_client: Option<Box<MonitorClient>>,
+    newer_sources: Vec<(Endpoint, u64)>,
     /// The link time at which something is due.
     wake_time: Duration,
+    /// The run time at which the monitor client has something due.
+    monitor_wake_time: Duration,
     /// The run time of the last step, and whether an input since then needs a new plan.
     advanced_at: Duration,
     has_batched_news: bool,
@@ -80,13 +90,13 @@ pub struct SyncMachine {
 }
 
 impl SyncMachine {
-    /// Starts a sync with `candidates`, the whole list in uniformly random order, with one entry per key.
+    /// Starts a sync with `candidates`, the whole list.
     ///
     /// `seed` determines the nonces and the audit's samples, so no peer may be able to predict it.
     pub fn new(
         consensus: Consensus,
         options: SyncOptions,
-        candidates: Vec<Candidate>,
+        candidates: impl Into<CandidateList>,
         stored: Option<StoredChain>,
         unix_time: u64,
         seed: [u8; 32],
@@ -106,13 +116,14 @@ impl SyncMachine {
     pub fn new_with_budget(
         consensus: Consensus,
         options: SyncOptions,
-        candidates: Vec<Candidate>,
+        candidates: impl Into<CandidateList>,
         stored: Option<StoredChain>,
         unix_time: u64,
         seed: [u8; 32],
         budget: TrafficBudget,
     ) -> Self {
-        let mut machine = Self::create_idle(consensus, options, &candidates, stored, unix_time, seed, budget);
+        let mut machine =
+            Self::create_idle(consensus, options, &candidates.into(), stored, unix_time, seed, budget);
         machine.advance(true);
         machine
     }
@@ -120,7 +131,7 @@ impl SyncMachine {
     fn create_idle(
         consensus: Consensus,
         options: SyncOptions,
-        candidates: &[Candidate],
+        candidates: &CandidateList,
         stored: Option<StoredChain>,
         unix_time: u64,
         seed: [u8; 32],
@@ -128,16 +139,21 @@ impl SyncMachine {
     ) -> Self {
         let mut generator = StdRng::from_seed(seed);
         let mut verifier =
-            Verifier::new(consensus, options.to_policy(), candidates, stored, generator.random());
+            Verifier::new(consensus, options.to_policy(), &candidates.peers, stored, generator.random())
+                .with_monitors(&candidates.monitors);
         verifier.set_overload_deadline(OVERLOAD_DEADLINE.min(options.deadline / 2));
         if options.defers_datagrams {
             verifier.defer_datagrams();
         }
+        let mut state = SyncState::new(verifier, options, unix_time, generator, budget);
         Self {
-            state: SyncState::new(verifier, options, unix_time, generator, budget),
+            monitor_client: MonitorClient::new(candidates, &mut state).map(Box::new),
+            newer_sources: Vec::new(),
+            state,
             plan: Plan::default(),
             retry_policy: RetryPolicy::default(),
             wake_time: Duration::ZERO,
+            monitor_wake_time: Duration::MAX,
             advanced_at: Duration::ZERO,
             has_batched_news: false,
             #[cfg(feature = "random-policy")]
@@ -207,6 +223,12 @@ impl SyncMachine {
         })
     }
 
+    /// Returns the machines to ask for a list, each with the version that a majority of the monitors has, if the sync has ended
+    /// before its draw for that.
+    pub fn list_newer_sources(&self) -> &[(Endpoint, u64)] {
+        &self.newer_sources
+    }
+
     /// Returns the number of peers that the sync has drawn so far.
     pub fn count_drawn_peers(&self) -> usize {
         self.state.evidence().list_drawn_peers().count()
@@ -219,12 +241,16 @@ impl SyncMachine {
 
     /// Sends what is due, or ends the sync. Unless `has_news`, the last plan still holds.
     fn advance(&mut self, has_news: bool) {
+        let is_first_plan = self.is_draw_pending();
+        if is_first_plan && !self.prepare_draw() {
+            return;
+        }
         self.check_link();
         self.state.verifier.expire_requests();
         self.state.minority_cache = Default::default();
         let was_congested = self.state.is_congested;
         self.state.update_machines();
-        match self.run_policy(has_news || self.state.is_congested != was_congested) {
+        match self.run_policy(has_news || is_first_plan || self.state.is_congested != was_congested) {
             Some(result) => self.finish(result),
             None if self.state.clock().elapsed() >= self.state.options.deadline
                 || self.state.table.is_over_budget() =>
@@ -232,8 +258,65 @@ impl SyncMachine {
                 let reason = self.plan.explain_deadline(&self.state);
                 self.finish(Err(self.retry_policy.remove_unproven_stalls(&self.state, &self.plan, reason)))
             }
-            None => self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time),
+            None => {
+                if let Some(client) = &mut self.monitor_client {
+                    let due_time = client.send_requests(&mut self.state, &self.plan);
+                    self.monitor_wake_time = due_time;
+                }
+                self.set_timer(self.wake_time);
+            }
         }
+    }
+
+    /// Expects the next input at `link_time`, or when a request for attestations or a complaint is due.
+    fn set_timer(&mut self, link_time: Duration) {
+        let clock = self.state.verifier.timeouts_mut().clock_mut();
+        let delay = self.monitor_wake_time.saturating_sub(clock.run_time());
+        clock.set_timer(link_time.min(clock.now().saturating_add(delay)));
+    }
+
+    fn is_draw_pending(&self) -> bool {
+        self.monitor_client.as_ref().is_some_and(|client| client.is_draw_pending)
+    }
+
+    /// Returns whether the draw is due.
+    fn prepare_draw(&mut self) -> bool {
+        let Some(client) = &mut self.monitor_client else { return true };
+        match client.prepare_draw(&mut self.state) {
+            Ok(Preparation::Draw) => return true,
+            Ok(Preparation::NewerList(version, sources)) => {
+                self.newer_sources = sources.into_iter().map(|source| (source, version)).collect();
+                self.finish(Err(UndecidedReason::Deadline));
+            }
+            Err(_) if self.state.clock().elapsed() >= self.state.options.deadline => {
+                self.finish(Err(UndecidedReason::Deadline))
+            }
+            Err(due_time) => {
+                self.monitor_wake_time = due_time;
+                self.set_timer(Duration::MAX);
+            }
+        }
+        false
+    }
+
+    /// Passes `input` to the requests that it concerns. Returns false if it cannot change the plan.
+    fn route_input(&mut self, now: Duration, input: Input<'_>) -> bool {
+        if let Some(client) = &mut self.monitor_client {
+            self.state.verifier.timeouts_mut().clock_mut().advance_to(now);
+            if client.take_input(&mut self.state, &input) {
+                let byte_count = match input {
+                    Input::Datagram(bytes) => bytes.len(),
+                    Input::Bytes { byte_count, .. } => byte_count,
+                    _ => 0,
+                };
+                // Before the draw no timer runs, and the clock would take the relay's delay for a slow link.
+                if byte_count > 0 && !client.is_draw_pending {
+                    self.state.handle_input(now, Input::Bytes { connection: None, byte_count });
+                }
+                return true;
+            }
+        }
+        self.state.handle_input(now, input)
     }
 
     fn check_link(&mut self) {
@@ -269,6 +352,7 @@ impl SyncMachine {
         let suggests_overload = result.is_err() && self.retry_policy.suggests_overload(&self.state);
         self.outcome = Some(report::build_outcome(&mut self.state, result, suggests_overload));
         self.state.cancel_requests(|_, _, _| true);
+        self.monitor_client.iter_mut().for_each(|client| client.close_connections(&mut self.state));
     }
 }
 
@@ -280,7 +364,7 @@ impl StateMachine for SyncMachine {
             return;
         }
         let (is_timeout, had_answer) = (input == Input::Timeout, self.state.verifier.has_answer());
-        let mut has_news = self.state.handle_input(now, input);
+        let mut has_news = self.route_input(now, input);
         if self.state.clock().is_suspended() {
             self.drain_timeout_count =
                 Some(self.drain_timeout_count.map_or(0, |count| count + u8::from(is_timeout)));
@@ -298,9 +382,10 @@ impl StateMachine for SyncMachine {
             && (self.state.evidence().claims().is_empty()
                 || (self.state.is_congested && !self.has_batched_news))
             && self.state.now() < self.wake_time
+            && self.state.clock().run_time() < self.monitor_wake_time
             && now < self.state.options.deadline
         {
-            return self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time);
+            return self.set_timer(self.wake_time);
         }
         self.has_batched_news |= has_news;
         let batch_delay = (self.advanced_at + BATCH_INTERVAL).saturating_sub(self.state.clock().run_time());
@@ -332,6 +417,7 @@ impl StateMachine for SyncMachine {
     }
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {
-        self.state.table.get_read_limit(&self.state.verifier, connection)
+        let limit = self.monitor_client.as_ref().and_then(|client| client.get_read_limit(connection));
+        limit.unwrap_or_else(|| self.state.table.get_read_limit(&self.state.verifier, connection))
     }
 }

@@ -8,7 +8,7 @@ use superblock_chain::Consensus;
 use superblock_verifier::{ClaimKind, Endpoint, ProofRange, Round, TipIndex};
 
 use super::{
-    Candidate, StoredChain, SyncMachine, SyncOptions, UndecidedReason, VerifiedChain, claims,
+    CandidateList, StoredChain, SyncMachine, SyncOptions, UndecidedReason, VerifiedChain, claims,
     plan::build_plan,
     rounds,
     state::{Purpose, SyncState},
@@ -21,16 +21,18 @@ impl SyncMachine {
     pub fn new_with_random_policy(
         consensus: Consensus,
         options: SyncOptions,
-        candidates: Vec<Candidate>,
+        candidates: impl Into<CandidateList>,
         stored: Option<StoredChain>,
         unix_time: u64,
         seed: [u8; 32],
     ) -> Self {
+        let candidates = candidates.into();
         let mut machine =
             Self::create_idle(consensus, options, &candidates, stored, unix_time, seed, Default::default());
         let mut random = StdRng::from_seed(machine.state.generator.random());
         let mut draw_probability = || [0.0, 0.02, 0.3, 1.0, 1.0, 1.0, 1.0, 1.0][random.random_range(0..8)];
-        let send_probabilities = candidates.iter().map(|_| [(); 2].map(|()| draw_probability())).collect();
+        let send_probabilities =
+            candidates.peers.iter().map(|_| [(); 2].map(|()| draw_probability())).collect();
         let mistake_probability = random.random::<f64>().powi(3) / 2.0;
         machine.random_policy = Some(RandomPolicy { random, send_probabilities, mistake_probability });
         machine.advance(true);

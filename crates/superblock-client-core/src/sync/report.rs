@@ -102,6 +102,10 @@ pub struct SyncOutcome {
     pub result: Result<VerifiedChain, UndecidedReason>,
     /// The asked peers, in candidate order.
     pub peers: Vec<PeerReport>,
+    /// Whether a majority of the listed monitors gave a ready attestation.
+    pub is_attested: bool,
+    /// The indexes of the candidates that their marks left out of the draw.
+    pub excluded_peers: Vec<usize>,
     /// The headers downloaded from all peers, duplicates included.
     pub header_count: usize,
     /// The length of the longest sequence of dependent round trips, TCP's connect included.
@@ -121,7 +125,10 @@ pub(super) fn build_outcome(
     suggests_overload: bool,
 ) -> SyncOutcome {
     let asked = state.evidence().list_drawn_peers().filter(|(_, peer)| peer.is_asked);
+    let peers = state.evidence().peers();
     SyncOutcome {
+        is_attested: state.evidence().is_attested(),
+        excluded_peers: (0..peers.len()).filter(|index| peers[*index].is_excluded).collect(),
         peers: asked.map(|(index, _)| build_peer_report(state, index, result.as_ref().ok())).collect(),
         retry_after: result
             .as_ref()

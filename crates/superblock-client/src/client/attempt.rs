@@ -71,6 +71,7 @@ impl Client {
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
         let mut search_results = SearchResults::default();
         let (skips_resends, mut has_resent) = (call.hides_sends || evidence.skips_resends, false);
+        let has_drawn = !evidence.lacks_draw;
         let mut queries = Queries::new(self, &mut session, &outcome.peers, deadline)
             .with_memory(&state.peer_memory)
             .with_evidence(evidence);
@@ -103,7 +104,9 @@ impl Client {
                     has_resent = queries.round_trip_count > round_trip_count;
                 }
             }
-            queries.update_list(&mut state, &list, outcome.result.is_ok()).await?;
+            if has_drawn {
+                queries.update_list(&mut state, &list, outcome.result.is_ok()).await?;
+            }
             match verified {
                 Some(verified) => queries.fetch_extensions(verified).await,
                 None => Ok(()),

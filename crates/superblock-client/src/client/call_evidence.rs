@@ -57,6 +57,10 @@ pub(super) struct CallEvidence {
     draw_count: usize,
     /// Whether a claim has restarted an attempt with resends. Further resends would bring further claims, and use up the time.
     pub(super) skips_resends: bool,
+    /// Whether the call has asked for the list that the monitors have. If that fails, it draws from its own.
+    pub(super) has_requested_list: bool,
+    /// Whether the last sync has ended for that, before its draw.
+    pub(super) lacks_draw: bool,
     pub(super) budget: TrafficBudget,
 }
 
@@ -77,6 +81,8 @@ impl CallEvidence {
             extension_hashes: Vec::new(),
             draw_count: 0,
             skips_resends: false,
+            has_requested_list: false,
+            lacks_draw: false,
             budget: TrafficBudget::default(),
         })
     }
@@ -89,11 +95,14 @@ impl CallEvidence {
         self.audited_works.clear();
         self.extension_hashes.clear();
         (self.finished_sync, self.winner, self.has_late_claim) = (None, None, false);
-        self.draw_count += 1;
+        self.draw_count += usize::from(!std::mem::take(&mut self.lacks_draw));
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
         let is_listed = |key: &PublicKey| list.peers.iter().any(|peer| peer.key == *key);
         if self.list_version.replace(list.version).is_some_and(|version| version != list.version) {
-            self.drawn_keys.retain(|key| self.claims.iter().any(|claim| claim.key() == *key));
+            // Otherwise a new list would let an unattested call forget a peer that it has not heard.
+            let must_be_heard = |key: &PublicKey| !list.roles.monitors.is_empty() && is_listed(key);
+            self.drawn_keys
+                .retain(|key| must_be_heard(key) || self.claims.iter().any(|claim| claim.key() == *key));
             self.additional_peer_count = self.drawn_keys.len();
         }
         let previous = self.addresses.iter().filter(|peer| self.drawn_keys.contains(&peer.key));

@@ -281,7 +281,7 @@ impl Client {
             }
             // An attempt with no time would replace the refusal and its `stalled_peers`.
             let can_restart = list_restart_count < MAXIMUM_LIST_RESTARTS && self.get_time() < deadline;
-            if report.result.is_err() && has_new_list && can_restart {
+            if report.result.is_err() && (has_new_list || evidence.lacks_draw) && can_restart {
                 list_restart_count += 1;
                 continue;
             }

@@ -1,6 +1,11 @@
 //! The signed list of peers.
 
-use std::{collections::BTreeMap, convert::Infallible, future::pending, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    future::pending,
+    time::Duration,
+};
 
 use superblock_client_core::{
     Allowance,
@@ -9,8 +14,8 @@ use superblock_client_core::{
     sync::{Endpoint, PeerReport},
 };
 use superblock_wire::{
-    Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PublicKey, Request, Response, SignedPeerList,
-    SigningKey,
+    Claim, MAXIMUM_PEER_LIST_BYTES, PeerAddress, PeerList, PeerListError, PublicKey, Request, Response,
+    Roles, SignedPeerList, SigningKey,
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -19,6 +24,7 @@ use super::{
     queries::{QUERY_TIMEOUT, Queries, SHORT_QUERY_TIMEOUT},
 };
 use crate::{
+    ClientError,
     environment::create_generator,
     state::{SignedList, State},
 };
@@ -39,6 +45,8 @@ struct ListRequirement {
     /// It or a successor has signed.
     publisher: SigningKey,
     minimum_version: u64,
+    /// Whether the wallet knows of monitors, which only a list with a commitment to its roles may change.
+    needs_roles: bool,
 }
 
 impl Client {
@@ -47,34 +55,87 @@ impl Client {
         self.network.publisher.filter(|_| self.options.peers.is_empty())
     }
 
-    /// Returns the stored list and its signer, if that is the network file's publisher or a successor.
-    /// Only release 0.3.0 has stored unnamed lists.
-    fn verify_stored_list(&self, state: &State) -> Option<(PeerList, SigningKey)> {
+    /// Returns the stored list, if the network file's publisher or a successor has signed it. One that release 0.4.0 has
+    /// stored without its roles counts as the version before, so that the whole list replaces it.
+    fn verify_stored_list(&self, state: &State) -> Option<(PeerList, SignedPeerList)> {
         let publisher = self.get_publisher()?;
         let signed = SignedPeerList::parse(&state.peer_list.as_ref()?.bytes).ok()?;
         let list = signed.verify_any_format(&self.network.genesis_hash(), &publisher).ok()?;
-        Some((list, signed.publisher().unwrap_or(publisher)))
+        Some((PeerList { version: list.version - u64::from(signed.lacks_roles()), ..list }, signed))
     }
 
     /// A stored list keeps its predecessors' keys retired, even if it is below `minimum_list_version`.
     fn get_list_requirement(&self, state: &State) -> Option<ListRequirement> {
-        let (version, publisher) = match self.verify_stored_list(state) {
-            Some((list, signer)) => (list.version, signer),
-            None => (0, self.get_publisher()?),
-        };
+        let (stored, signed) = self.verify_stored_list(state).unzip();
+        let has_monitors = |roles: &Roles| !roles.monitors.is_empty();
         Some(ListRequirement {
-            publisher,
-            minimum_version: self.network.minimum_list_version.max(version + 1),
+            publisher: signed.and_then(|signed| signed.publisher()).or(self.get_publisher())?,
+            minimum_version: self
+                .network
+                .minimum_list_version
+                .max(stored.as_ref().map_or(0, |list| list.version) + 1),
+            needs_roles: has_monitors(&self.network.roles)
+                || stored.is_some_and(|list| has_monitors(&list.roles)),
         })
     }
 
-    /// Returns the peers of the next sync. Their version is 0 unless they are a signed list.
+    /// Returns the highest version that would not replace the wallet's list, if any list can.
+    pub(super) fn find_known_version(&self, state: &State) -> Option<u64> {
+        Some(self.get_list_requirement(state)?.minimum_version - 1)
+    }
+
+    /// Returns the nodes of the next sync. Their version is 0 unless they are a signed list.
     pub(super) fn select_list(&self, state: &State) -> PeerList {
+        let keeps_monitors = |signed: &SignedPeerList| {
+            self.network.roles.monitors.is_empty() || (signed.has_role_commitment() && !signed.lacks_roles())
+        };
         match self.verify_stored_list(state) {
-            Some((list, _)) if list.version >= self.network.minimum_list_version => list,
+            Some((list, signed))
+                if signed.version() >= self.network.minimum_list_version && keeps_monitors(&signed) =>
+            {
+                list
+            }
             _ if self.options.peers.is_empty() => self.network.to_peer_list(),
             _ => PeerList::new(0, self.options.peers.clone()),
         }
+    }
+
+    /// Returns the requirement for the successors of `signed`, if that meets `requirement`.
+    fn check_list(
+        &self,
+        signed: &SignedPeerList,
+        requirement: &ListRequirement,
+    ) -> Result<ListRequirement, PeerListError> {
+        let list = signed.verify(&self.network.genesis_hash(), &requirement.publisher)?;
+        // Otherwise the stored list would not verify, and the retired keys would be valid again.
+        if let Some(key) = self.get_publisher().filter(|key| !signed.list_publishers().contains(key)) {
+            return Err(PeerListError::WrongSignature(key));
+        }
+        if requirement.needs_roles && !signed.has_role_commitment() {
+            return Err(PeerListError::WrongRoles);
+        }
+        Ok(ListRequirement {
+            publisher: signed.publisher().unwrap_or(requirement.publisher),
+            minimum_version: requirement.minimum_version.max(list.version + 1),
+            needs_roles: requirement.needs_roles || !list.roles.monitors.is_empty(),
+        })
+    }
+
+    /// Stores the signed list in `bytes`, which the app has got from its own channel, such as a push message. Returns false, and
+    /// changes nothing, unless it is newer than the wallet's list. It waits for a running call.
+    pub async fn import_peer_list(&self, bytes: &[u8]) -> Result<bool, ClientError> {
+        let mut state_cache = self.get_state_cache().lock().await;
+        state_cache.load_state(self.state_file.as_deref())?;
+        let requirement = self.get_list_requirement(&state_cache.state).ok_or(ClientError::NoPublisher)?;
+        let signed = SignedPeerList::parse(bytes)?;
+        self.check_list(&signed, &requirement)?;
+        if signed.version() < requirement.minimum_version {
+            return Ok(false);
+        }
+        state_cache.state.peer_list = Some(SignedList { version: signed.version(), bytes: signed.to_toml() });
+        let deadline = self.get_time() + QUERY_TIMEOUT;
+        self.save_state(&mut state_cache, deadline).await.map_err(ClientError::UnsavedList)?;
+        Ok(true)
     }
 }
 
@@ -107,6 +168,16 @@ impl Queries<'_> {
             }
         }
         pending().await
+    }
+
+    /// Stores the list that a majority of the monitors has, if one of `sources` delivers it.
+    pub(super) async fn fetch_attested_list(
+        &mut self,
+        state: &mut State,
+        sources: &[Source],
+    ) -> Result<(), Suspended> {
+        self.allowance = Allowance::PeerList;
+        self.fetch_list(state, sources, &[], SHORT_QUERY_TIMEOUT).await.map(drop)
     }
 
     /// Stores the newest list that the peers of a sync with `list` deliver.
@@ -246,26 +317,30 @@ impl Queries<'_> {
         requirement: &mut ListRequirement,
         timeout: Duration,
     ) -> Result<Option<SignedList>, Suspended> {
+        let request =
+            if requirement.needs_roles { Request::PeerListWithRoles } else { Request::NamedPeerList };
         let (mut queries, mut awaited_versions) = (Vec::new(), BTreeMap::new());
         for &(endpoint, version) in
             sources.iter().filter(|(_, version)| *version >= requirement.minimum_version)
         {
-            queries.push(self.create_query(endpoint, None, Request::NamedPeerList));
+            queries.push(self.create_query(endpoint, None, request.clone()));
             awaited_versions.insert(endpoint.peer, version);
         }
-        let (genesis_hash, mut newest_list) = (self.client.network.genesis_hash(), None);
-        let shipped_publisher = self.client.get_publisher();
+        let (client, mut newest_list, mut asked_again) = (self.client, None, BTreeSet::new());
         let on_response = |peer, _: &Claim, response| {
+            let bytes = if let Response::PeerList(Some(bytes)) = response { bytes } else { Vec::new() };
+            let signed = SignedPeerList::parse(&bytes).ok();
+            // Only a node of release 0.5 knows this request, and a list with roles shows that the peers are such nodes.
+            if signed.as_ref().is_some_and(SignedPeerList::lacks_roles) && asked_again.insert(peer) {
+                return Step::Ask(Request::PeerListWithRoles);
+            }
             if let Some(named_version) = awaited_versions.remove(&peer)
-                && let Response::PeerList(Some(bytes)) = response
-                && let Ok(signed) = SignedPeerList::parse(&bytes)
-                && let Ok(PeerList { version, .. }) = signed.verify(&genesis_hash, &requirement.publisher)
+                && let Some(signed) = signed
+                && let version = signed.version()
                 && version >= requirement.minimum_version.max(named_version)
-                // Otherwise the stored list would not verify, and the retired keys would be valid again.
-                && shipped_publisher.is_some_and(|key| signed.list_publishers().contains(&key))
-                && let Some(publisher) = signed.publisher()
+                && let Ok(next_requirement) = client.check_list(&signed, requirement)
             {
-                *requirement = ListRequirement { publisher, minimum_version: version + 1 };
+                *requirement = next_requirement;
                 newest_list = Some(SignedList { version, bytes });
                 awaited_versions.retain(|_, awaited_version| *awaited_version > version);
             }

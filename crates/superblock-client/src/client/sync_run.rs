@@ -56,7 +56,7 @@ impl Client {
     /// its chain. The session serves the queries that follow.
     pub(super) async fn run_sync(
         &self,
-        peer_list @ PeerList { peers: list, version, .. }: &PeerList,
+        peer_list @ PeerList { peers: list, version, roles }: &PeerList,
         state: &mut State,
         evidence: &mut CallEvidence,
         deadline: Duration,
@@ -66,10 +66,16 @@ impl Client {
         let environment = &self.options.environment;
         let unix_time = environment.clock.get_unix_time();
         let (drawn, additional_peer_count) = evidence.draw_peers(peer_list);
-        let mut session = Session::new(&self.network.consensus, &drawn, environment.clone());
+        let mut session =
+            Session::new(&self.network.consensus, &drawn, environment.clone()).with_roles(roles);
         session.budget = evidence.budget.clone();
-        let mut candidates = session.list_candidates();
-        state.peer_memory.annotate_candidates(&mut candidates, unix_time);
+        let mut candidate_list = session.build_candidate_list();
+        // With monitors, the list has every signing key, and no peer is skipped.
+        if roles.monitors.is_empty() {
+            state.peer_memory.annotate_candidates(&mut candidate_list.peers, unix_time);
+        }
+        candidate_list.version = self.find_known_version(state).filter(|_| !evidence.has_requested_list);
+        let candidates = candidate_list.peers.clone();
         let mut options = self.build_sync_options(deadline);
         options.peer_count = options.peer_count.saturating_add(additional_peer_count);
         options.direct_peer_count = options.direct_peer_count.saturating_add(additional_peer_count);
@@ -94,7 +100,7 @@ impl Client {
         };
         let (list_delay, (answers, answer_receiver)) =
             (options.claim_timeout.min(options.deadline / 2), watch::channel(Vec::new()));
-        let mut machine = session.create_sync(options, candidates.clone(), state.chain.clone());
+        let mut machine = session.create_sync(options, candidate_list, state.chain.clone());
         evidence.prepare_sync(&mut machine, peer_list);
         let mut has_reply = false;
         let on_input = |input: &Input<'_>| {
@@ -122,7 +128,16 @@ impl Client {
             never = session.probe_portal() => match never {},
             outcome = session.run_machine(recording_machine, on_input) => outcome,
         };
+        let newer_sources = machine.list_newer_sources().to_vec();
         evidence.finished_sync = Some(Box::new(machine));
+        if !newer_sources.is_empty() {
+            (evidence.has_requested_list, evidence.lacks_draw) = (true, true);
+            // The next sync notices a suspension too.
+            let _ = Queries::new(self, &mut session, &[], deadline)
+                .fetch_attested_list(state, &newer_sources)
+                .await;
+            return (session, outcome);
+        }
 
         if let Some(delay) = outcome.retry_after.filter(|_| outcome.suggests_overload) {
             let end_time = environment.clock.get_elapsed_time() + delay + RETRY_TOLERANCE;

@@ -137,7 +137,19 @@ impl Directory {
     }
 
     pub(super) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
-        let peer = self.peers.iter().position(|replicas| replicas[0].listed.key == address.key);
+        self.add_address_from(0, address)
+    }
+
+    /// Adds a candidate for each key of `addresses`, even if it has one in another role. Returns their number.
+    pub(super) fn add_role(&mut self, addresses: &[PeerAddress]) -> usize {
+        let first_index = self.peers.len();
+        addresses.iter().for_each(|address| _ = self.add_address_from(first_index, address));
+        self.peers.len() - first_index
+    }
+
+    fn add_address_from(&mut self, first_index: usize, address: &PeerAddress) -> Endpoint {
+        let peer =
+            (first_index..self.peers.len()).find(|peer| self.peers[*peer][0].listed.key == address.key);
         let peer = peer.unwrap_or_else(|| {
             self.peers.push(Vec::new());
             self.peers.len() - 1

@@ -32,15 +32,15 @@ use superblock_chain::Consensus;
 use superblock_client_core::{
     TrafficBudget,
     sync::{
-        Action, Candidate, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine, StoredChain,
-        SyncMachine, SyncOptions, SyncOutcome,
+        Action, Candidate, CandidateList, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine,
+        StoredChain, SyncMachine, SyncOptions, SyncOutcome,
     },
 };
 use superblock_net::{
     dial::is_resource_exhaustion,
     transport::{ByteCounter, TransportError},
 };
-use superblock_wire::{Host, PeerAddress};
+use superblock_wire::{Host, PeerAddress, Roles};
 use tokio::sync::watch;
 
 use self::{
@@ -66,6 +66,8 @@ pub struct Session {
     consensus: Consensus,
     environment: Environment,
     directory: Directory,
+    /// The number of monitors and of entries, which follow the peers in `directory`.
+    role_counts: [usize; 2],
     /// Created by the first datagram.
     datagram_socket: Option<Box<dyn DatagramSocket>>,
     /// The machines to which datagrams have been sent.
@@ -97,6 +99,7 @@ impl Session {
         Self {
             consensus: consensus.clone(),
             directory: Directory::new(peers, environment.is_direct().then(|| environment.resolver.clone())),
+            role_counts: [0; 2],
             environment,
             datagram_socket: None,
             datagram_endpoints: BTreeSet::new(),
@@ -117,7 +120,22 @@ impl Session {
         }
     }
 
-    /// Returns one candidate per key. None is remembered.
+    /// Adds the monitors and entries of the list to a new session.
+    pub fn with_roles(mut self, roles: &Roles) -> Self {
+        self.role_counts =
+            [&roles.monitors, &roles.entries].map(|addresses| self.directory.add_role(addresses));
+        self
+    }
+
+    /// Returns [`Self::list_candidates`] by role.
+    pub fn build_candidate_list(&self) -> CandidateList {
+        let (mut peers, [monitor_count, entry_count]) = (self.list_candidates(), self.role_counts);
+        let entries = peers.split_off(peers.len() - entry_count);
+        let monitors = peers.split_off(peers.len() - monitor_count);
+        CandidateList { peers, monitors, entries, version: None }
+    }
+
+    /// Returns one candidate per key, in the order of their indexes. None is remembered.
     pub fn list_candidates(&self) -> Vec<Candidate> {
         self.directory.list_candidates()
     }
@@ -170,12 +188,13 @@ impl Session {
     pub fn create_sync(
         &self,
         mut options: SyncOptions,
-        candidates: Vec<Candidate>,
+        candidates: impl Into<CandidateList>,
         stored: Option<StoredChain>,
     ) -> SyncMachine {
         options.transport = self.environment.select_transport(options.transport);
         let unix_time = self.environment.clock.get_unix_time();
-        let candidate_count = candidates.len();
+        let candidates = candidates.into();
+        let candidate_count = candidates.peers.len();
         let mut machine = SyncMachine::new_with_budget(
             self.consensus.clone(),
             options,
@@ -197,7 +216,7 @@ impl Session {
         stored: Option<StoredChain>,
         on_input: impl FnMut(&Input<'_>),
     ) -> SyncOutcome {
-        self.run_machine(self.create_sync(options, self.list_candidates(), stored), on_input).await
+        self.run_machine(self.create_sync(options, self.build_candidate_list(), stored), on_input).await
     }
 
     /// Runs `machine` until it has an outcome, and then closes its connections. `on_input` sees each

@@ -17,7 +17,7 @@ pub use superblock_client_core::state::{BlockId, Reorg, SendStatus, SentPayment}
 use superblock_client_core::sync::{
     Endpoint, ForkReport, PeerOutcome, PeerReport, SyncOutcome, UndecidedReason,
 };
-use superblock_wire::PeerAddress;
+use superblock_wire::{PeerAddress, PublicKey};
 
 use crate::{
     environment::create_generator,
@@ -124,6 +124,10 @@ pub struct SyncReport {
     /// The peers whose unserved claims caused `silent_higher_claim`, or whose missing addresses caused
     /// `unresolved_name` or `deadline`. Report them to the list's publisher.
     pub stalled_peers: Vec<PeerAddress>,
+    /// Whether a majority of the listed monitors was heard, so that the tip has at least their work.
+    pub is_attested: bool,
+    /// The peers that the monitors' marks left out of the draw.
+    pub excluded_peers: Vec<PublicKey>,
     /// The contacted peers.
     pub peers: Vec<PeerSummary>,
     /// The headers downloaded from all peers, duplicates included.
@@ -148,6 +152,8 @@ impl SyncReport {
             state_recovery: None,
             save_error: None,
             stalled_peers: Vec::new(),
+            is_attested: false,
+            excluded_peers: Vec::new(),
             peers: Vec::new(),
             header_count: 0,
             byte_count: 0,
@@ -158,6 +164,10 @@ impl SyncReport {
 
     /// Takes the peers and costs of a sync that ran on `session` for `duration`.
     pub(crate) fn record_outcome(&mut self, outcome: &SyncOutcome, session: &Session, duration: Duration) {
+        self.is_attested = outcome.is_attested;
+        let excluded = outcome.excluded_peers.iter().map(|peer| Endpoint { peer: *peer, replica: 0 });
+        self.excluded_peers = excluded.map(|endpoint| session.get_address(endpoint).key).collect();
+        self.excluded_peers.sort_unstable();
         self.header_count = outcome.header_count;
         self.byte_count = session.count_bytes();
         self.round_trip_count = outcome.round_trip_count;
@@ -245,6 +255,8 @@ struct SyncJson<'a> {
     answered_peer_count: usize,
     carrier: Option<Carrier>,
     list_version: u64,
+    is_attested: bool,
+    excluded_peers: &'a [PublicKey],
     peers: &'a [PeerSummary],
     sends: &'a [SentPayment],
 }
@@ -275,6 +287,8 @@ impl Serialize for SyncReport {
             answered_peer_count: self.count_answered_peers(),
             carrier: self.carrier,
             list_version: self.list_version,
+            is_attested: self.is_attested,
+            excluded_peers: &self.excluded_peers,
             peers: &self.peers,
             sends: &self.sends,
         };

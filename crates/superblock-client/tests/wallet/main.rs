@@ -8,6 +8,8 @@ mod hostile_peers;
 mod local_failures;
 mod many_payments;
 mod mock_peer;
+mod monitor_lists;
+mod monitors;
 mod names;
 mod network_failure;
 mod notices;

@@ -14,7 +14,8 @@ use superblock_client::Stream;
 use superblock_net::transport::{self, ByteCounter};
 use superblock_proof::Prover;
 use superblock_wire::{
-    KeyPair, KnownTip, Request, Response, StreamResponder, TipSource, build_unknown_tip,
+    Attestation, Complaint, KeyPair, KnownTip, Marks, RelayedAttestations, Request, Response, SignedPeerList,
+    StreamResponder, TipSource, build_unknown_tip,
     datagram::{DatagramReply, DatagramRequest, DatagramResponder, SignedClaim},
     decode, encode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
@@ -61,6 +62,11 @@ pub struct MockPeer {
     pub relay_targets: Mutex<Vec<Weak<MockPeer>>>,
     pub is_ready: AtomicBool,
     pub known_tips: Mutex<Vec<KnownTip>>,
+    /// What it attests if it is asked as a monitor, and the complaints that it has received.
+    pub marks: Mutex<Marks>,
+    pub complaints: Mutex<Vec<Complaint>>,
+    /// The monitors whose attestations it relays.
+    pub monitors: Mutex<Vec<Weak<MockPeer>>>,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
 }
@@ -79,22 +85,40 @@ impl TipSource for MockPeer {
     }
 
     fn relay_claims(&self, request: &RelayRequest) -> RelayedClaims {
-        let (batch, targets) =
-            (RelayBatch::new(&[request.nonce]), self.relay_targets.lock().unwrap().clone());
-        let genesis_hash = self.get_current_prover().view().consensus().genesis().hash;
-        let fetch_claim = |(position, prefix): (usize, &_)| {
-            let target = targets.iter().filter_map(Weak::upgrade).find(|target| {
-                shorten_key(&target.key_pair.public_key()) == *prefix
-                    && *target.round_trip.lock().unwrap() <= RELAY_TIMEOUT
-                    && matches!(target.behavior.lock().unwrap().clone()(&Request::Claim), Reaction::Answer)
-            })?;
-            let (claim, details) = target.get_claim();
-            let signed =
-                SignedClaim::sign_batch(&genesis_hash, &target.key_pair, claim, details, &[batch.root()]);
-            Some((position, signed.into_iter().next()?))
-        };
-        let claims: Vec<_> = request.peers.iter().enumerate().filter_map(fetch_claim).collect();
+        let (batch, genesis_hash) = (RelayBatch::new(&[request.nonce]), self.get_genesis_hash());
+        let claims =
+            Vec::from_iter(list_answering_targets(&self.relay_targets, request).map(|(position, target)| {
+                let (claim, details) = target.get_claim();
+                let mut signed =
+                    SignedClaim::sign_batch(&genesis_hash, &target.key_pair, claim, details, &[batch.root()]);
+                (position, signed.remove(0))
+            }));
         batch.build_reply(0, claims.iter().map(|(position, signed)| (*position, signed)))
+    }
+
+    fn relay_attestations(&self, request: &RelayRequest) -> RelayedAttestations {
+        let (batch, genesis_hash) = (RelayBatch::new(&[request.nonce]), self.get_genesis_hash());
+        let attestations =
+            Vec::from_iter(list_answering_targets(&self.monitors, request).map(|(position, monitor)| {
+                (
+                    position,
+                    monitor.build_attestation().unwrap().sign(
+                        &genesis_hash,
+                        &monitor.key_pair,
+                        &batch.root(),
+                    ),
+                )
+            }));
+        batch.build_attestation_reply(0, attestations.iter().map(|(position, signed)| (*position, signed)))
+    }
+
+    fn build_attestation(&self) -> Option<Attestation> {
+        let ((claim, details), marks) = (self.get_claim(), self.marks.lock().unwrap().clone());
+        Some(Attestation { claim, details, marks, challenge: shorten_key(&self.key_pair.public_key()) })
+    }
+
+    fn add_complaint(&self, complaint: &Complaint) {
+        self.complaints.lock().unwrap().push(complaint.clone());
     }
 
     fn is_ready(&self) -> bool {
@@ -114,11 +138,37 @@ impl TipSource for MockPeer {
     }
 
     fn get_named_peer_list(&self) -> Option<Vec<u8>> {
+        let bytes = self.get_peer_list_with_roles()?;
+        let list = SignedPeerList::parse(&bytes).ok().filter(SignedPeerList::has_role_commitment);
+        Some(list.map_or(bytes, |list| list.remove_roles().to_toml()))
+    }
+
+    fn get_peer_list_with_roles(&self) -> Option<Vec<u8>> {
         self.peer_list.lock().unwrap().1.clone()
     }
 }
 
+/// Returns those of `targets` that `request` names and that answer a relay, each with its position in `request`.
+fn list_answering_targets(
+    targets: &Mutex<Vec<Weak<MockPeer>>>,
+    request: &RelayRequest,
+) -> impl Iterator<Item = (usize, Arc<MockPeer>)> {
+    let targets = targets.lock().unwrap().clone();
+    request.peers.iter().enumerate().filter_map(move |(position, prefix)| {
+        let target = targets.iter().filter_map(Weak::upgrade).find(|target| {
+            shorten_key(&target.key_pair.public_key()) == *prefix
+                && *target.round_trip.lock().unwrap() <= RELAY_TIMEOUT
+                && matches!(target.behavior.lock().unwrap().clone()(&Request::Claim), Reaction::Answer)
+        })?;
+        Some((position, target))
+    })
+}
+
 impl MockPeer {
+    pub fn get_genesis_hash(&self) -> Hash {
+        self.get_current_prover().view().consensus().genesis().hash
+    }
+
     pub fn new(key_byte: u8, prover: &Arc<Prover>) -> Self {
         Self {
             key_pair: KeyPair::from_private_key([key_byte; 32]),
@@ -134,6 +184,9 @@ impl MockPeer {
             transactions: Mutex::default(),
             relay_targets: Mutex::default(),
             known_tips: Mutex::default(),
+            marks: Mutex::default(),
+            complaints: Mutex::default(),
+            monitors: Mutex::default(),
             is_ready: AtomicBool::new(true),
             connection_count: AtomicU64::new(0),
             open_connection_count: AtomicU64::new(0),

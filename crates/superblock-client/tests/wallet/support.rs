@@ -150,6 +150,25 @@ impl TestNetwork {
         link_relays(&self.peers);
     }
 
+    /// Lists `count` monitors. They follow the peers in `self.peers`.
+    pub fn with_monitors(mut self, count: u8) -> Self {
+        let first_index = self.peers.len();
+        for index in first_index as u8..first_index as u8 + count {
+            let monitor = Arc::new(MockPeer::new(index, &build_main_prover(TIP_HEIGHT)));
+            let address =
+                PeerAddress::from_key_pair(&monitor.key_pair, ([127, 0, 0, 1], u16::from(index) + 1).into());
+            self.network_file.roles.monitors.push(address);
+            self.peers.push(monitor);
+        }
+        let monitors = Vec::from_iter(self.peers[first_index..].iter().map(Arc::downgrade));
+        self.peers.iter().for_each(|peer| peer.monitors.lock().unwrap().clone_from(&monitors));
+        self
+    }
+
+    pub fn get_monitors(&self) -> &[Arc<MockPeer>] {
+        &self.peers[self.peers.len() - self.network_file.roles.monitors.len()..]
+    }
+
     /// Makes every peer omit every claim that it is asked to relay.
     pub fn disable_relays(&self) {
         self.peers.iter().for_each(|peer| peer.relay_targets.lock().unwrap().clear());

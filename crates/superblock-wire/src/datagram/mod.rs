@@ -259,9 +259,14 @@ fn split_header(datagram: &[u8]) -> Option<(u8, Tag, &[u8])> {
     Some((*kind, Tag { session: u32::from_be_bytes(*session), request: u32::from_be_bytes(*request) }, rest))
 }
 
+/// Returns the tag of a request or a reply.
+pub fn read_tag(datagram: &[u8]) -> Option<Tag> {
+    split_header(datagram).map(|(_, tag, _)| tag)
+}
+
 /// Returns the session of a request or a reply.
 pub fn read_session(datagram: &[u8]) -> Option<u32> {
-    split_header(datagram).map(|(_, tag, _)| tag.session)
+    read_tag(datagram).map(|tag| tag.session)
 }
 
 impl DatagramRequest {

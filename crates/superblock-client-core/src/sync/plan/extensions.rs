@@ -96,7 +96,7 @@ impl Planner<'_> {
         ranking.iter().all(has_same_effect)
             && !matches!(
                 evidence.check_adoption(base, self.state.get_unix_time()),
-                Err(Missing::Eligibility(_) | Missing::KnownTips(_))
+                Err(Missing::Eligibility(_) | Missing::KnownTips(_) | Missing::Floor(_))
             )
     }
 }

@@ -77,7 +77,7 @@ impl<'a> Planner<'a> {
                 .any(|source| evidence.list_claims(tip).any(|claim| claim.peer.0 == source.peer))
             && !state.list_requests().any(|(.., purpose)| matches!(purpose, Purpose::Round { tip: other, extent: Some(_) } if other == tip))
             && 3 * count_near_claims()
-                >= evidence.claims().len().max(state.options.peer_count.min(evidence.peers().len()))
+                >= evidence.claims().len().max(state.options.peer_count.min(evidence.count_eligible_peers()))
     }
 
     /// Continues once `leader` has its proof, and has beaten all `lighter` tips but those that have stalled.
@@ -108,6 +108,7 @@ impl<'a> Planner<'a> {
             requirements.push(sparse);
         }
         let is_complete = self.add_known_tip_requirements(leader, proof, &mut requirements) && is_complete;
+        let is_complete = self.add_floor_requirements(leader, proof, &mut requirements) && is_complete;
         // Samples against a deeper fork also count against a shallower one, so the rivals of a widened sample come first.
         let is_widening = self.plan.draw_count > 0 || self.is_claim_expected();
         wait_until(

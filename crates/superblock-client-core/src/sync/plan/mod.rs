@@ -3,6 +3,7 @@
 mod audit;
 mod dispute;
 mod extensions;
+mod floor;
 mod fork_search;
 mod known_tips;
 mod leader;
@@ -61,6 +62,8 @@ pub(super) struct Plan {
     pub(super) fresh_from: RequestId,
     /// Those of them that have named known tips. A relayed claim has none, so it cannot replace their own answers.
     pub(super) known_tip_peers: Vec<PeerIndex>,
+    /// Whether a newer or a missing attestation could permit an adoption.
+    pub(super) needs_attestations: bool,
     draw_count: usize,
     /// The rivals whose close races are being checked with new claims, each with its first such request.
     race_checks: BTreeMap<TipIndex, RequestId>,
@@ -160,7 +163,12 @@ impl<'a> Planner<'a> {
             result => result,
         };
         if let Err(Halt::Refuse(reason)) = &result
-            && !matches!(reason, UndecidedReason::CloseRace { .. } | UndecidedReason::HeaderBudget)
+            && !matches!(
+                reason,
+                UndecidedReason::CloseRace { .. }
+                    | UndecidedReason::HeaderBudget
+                    | UndecidedReason::Unattested
+            )
         {
             self.widen_sample();
             (self.expected_winner, self.asks_skipped_peers) = (None, true);
@@ -173,7 +181,10 @@ impl<'a> Planner<'a> {
             (Ok(chain), _) => Some(Ok(chain)),
             _ if self.evidence.is_over_budget() => Some(Err(UndecidedReason::HeaderBudget)),
             _ if has_heard_all && !machines.is_empty() && self.state.verifier.has_answer() => {
-                Some(Err(UndecidedReason::UnresolvedName { machines: machines.clone() }))
+                Some(Err(match self.evidence.has_monitors() {
+                    true => UndecidedReason::Unattested,
+                    false => UndecidedReason::UnresolvedName { machines: machines.clone() },
+                }))
             }
             (Err(Halt::Refuse(reason)), _) | (_, Err(reason)) if has_heard_all => Some(Err(reason)),
             _ => None,
@@ -248,6 +259,8 @@ impl<'a> Planner<'a> {
                     return self.refresh_support(tip, &unserved, fresh_from).and(Err(halt));
                 }
                 Ok(Err(Missing::KnownTips(unbeaten))) => return Err(self.wait_for_known_tips(tip, &unbeaten)),
+                Ok(Err(Missing::Floor(gaps))) => return Err(self.wait_for_floor(tip, &gaps)),
+                Ok(Err(Missing::Attestations)) => return Err(Halt::Refuse(UndecidedReason::Unattested)),
                 Ok(Err(_)) => return Err(Halt::Pending),
                 Err(Halt::Pending) if is_prompt => {
                     self.screen_lighter_tips(&ranking[rank..]);

@@ -62,7 +62,7 @@ impl Planner<'_> {
         let slow_count = slow_peers.count();
         // Their tips get a full attempt only once half of a widened sample does not serve them.
         let sample_size = NARROW_SAMPLE_SIZE.max(WIDE_SAMPLE_SIZE / 2 + slow_count);
-        let is_narrow = self.evidence.peers().len() > WIDE_SAMPLE_SIZE
+        let is_narrow = self.evidence.count_eligible_peers() > WIDE_SAMPLE_SIZE
             && self.evidence.count_widening_peers() > 0
             && slow_count <= NARROW_SAMPLE_SIZE / 4;
         let common_tip = self.find_common_tip().filter(|tip| is_narrow && !self.has_slow_claimants(*tip));

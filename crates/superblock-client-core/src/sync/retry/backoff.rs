@@ -281,7 +281,7 @@ fn select_least_tried(state: &SyncState, ids: &[RequestId]) -> RequestId {
 /// If half of a widened sample is dead, no quorum is possible. But a new phone's list may be years old, and one live
 /// peer can replace it.
 fn count_search_peers(state: &SyncState) -> (usize, usize) {
-    let sample_size = state.evidence().peers().len().min(WIDE_SAMPLE_SIZE)
+    let sample_size = state.evidence().count_eligible_peers().min(WIDE_SAMPLE_SIZE)
         * usize::from(state.evidence().claims().is_empty());
     let limit = if state.options.has_used_datagrams { sample_size.div_ceil(2) } else { sample_size };
     (limit, limit.saturating_sub(state.options.peer_count).div_ceil(SEARCH_BACKOFF_COUNT))

@@ -52,7 +52,7 @@ impl Relay {
 
 fn has_most_direct_answers(state: &SyncState) -> bool {
     state.table.list_datagram_sources().count() + FEW_CLAIMS_COUNT
-        >= state.options.peer_count.min(state.evidence().peers().len())
+        >= state.options.peer_count.min(state.evidence().count_eligible_peers())
 }
 
 /// Returns whether `id` asks for the first claim of a machine whose peer has answered a congested sync directly from another.

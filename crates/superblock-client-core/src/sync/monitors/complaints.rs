@@ -1,0 +1,65 @@
+//! Which claims are forwarded to the monitors, and when. All times are run times.
+
+use std::time::Duration;
+
+use superblock_verifier::{ClaimRecord, Endpoint};
+
+use super::exchanges::Exchanges;
+use crate::sync::{CandidateList, machines::Service, plan::Plan, state::SyncState};
+
+/// The most claims that one sync forwards. Other wallets forward the rest.
+const COMPLAINT_LIMIT: usize = 4;
+
+#[derive(Debug)]
+pub(super) struct Complaints {
+    monitors: Vec<Endpoint>,
+    /// For each claim, the time from which it is forwarded if it holds up the sync.
+    due_times: Vec<Duration>,
+    sent_count: usize,
+}
+
+/// Returns whether `claim` holds up the sync, and is no honest peer's as far as the client can tell. A tip that the monitors
+/// or most peers have is slow because of an overload, to which complaints would add.
+fn is_blocking(state: &SyncState, plan: &Plan, claim: &ClaimRecord) -> bool {
+    let evidence = state.evidence();
+    let is_disputed = !evidence.is_attested_block(claim.tip)
+        && 2 * evidence.list_claims(claim.tip).count() <= evidence.list_drawn_peers().count();
+    (!claim.known_tips.is_empty() && plan.known_tip_peers.contains(&claim.peer))
+        || (is_disputed
+            && (plan.queries.contains_key(&claim.tip) || state.get_service(claim.tip) > Service::Prompt))
+}
+
+impl Complaints {
+    pub(super) fn new(list: &CandidateList) -> Self {
+        let monitors = (list.peers.len()..).zip(&list.monitors).flat_map(|(peer, monitor)| {
+            (0..monitor.replica_count).map(move |replica| Endpoint { peer, replica })
+        });
+        Self { monitors: monitors.collect(), due_times: Vec::new(), sent_count: 0 }
+    }
+
+    /// Forwards each claim that has held up the sync for a quarter of a window. Returns the time at which the next one may have.
+    pub(super) fn send_complaints(
+        &mut self,
+        state: &mut SyncState,
+        plan: &Plan,
+        exchanges: &mut Exchanges,
+    ) -> Duration {
+        let now = state.clock().run_time();
+        self.due_times
+            .resize(state.evidence().claims().len(), now + state.evidence().policy().claim_timeout / 4);
+        for (index, due_time) in self.due_times.iter_mut().enumerate() {
+            let claim = &state.evidence().claims()[index];
+            if *due_time <= now
+                && self.sent_count < COMPLAINT_LIMIT
+                && is_blocking(state, plan, claim)
+                && let Some(complaint) = claim.complaint.clone()
+            {
+                (*due_time, self.sent_count) = (Duration::MAX, self.sent_count + 1);
+                self.monitors
+                    .iter()
+                    .for_each(|monitor| exchanges.send_complaint(state, *monitor, complaint.clone()));
+            }
+        }
+        self.due_times.iter().copied().filter(|time| *time > now).min().unwrap_or(Duration::MAX)
+    }
+}

@@ -1,0 +1,55 @@
+//! What to ask about the tips that the monitors have attested.
+
+use superblock_proof::Proof;
+use superblock_verifier::{FloorGap, KnownTipGap, RequestId, Requirement, TipIndex, UndecidedReason};
+
+use super::{Halt, Planner, known_tips::REFRESHED_CLAIMANT_COUNT};
+
+impl Planner<'_> {
+    /// Adds the affordable audits that the floor requires of `leader` to `requirements`. Returns false while the blocks at
+    /// which they start are being requested.
+    pub(super) fn add_floor_requirements(
+        &mut self,
+        leader: TipIndex,
+        proof: &Proof,
+        requirements: &mut Vec<Requirement>,
+    ) -> bool {
+        let (evidence, mut is_complete) = (self.evidence, true);
+        let gaps = if evidence.is_attested() { evidence.list_floor_gaps(leader, proof) } else { Vec::new() };
+        if gaps.iter().any(|floor| floor.gap == KnownTipGap::Work) {
+            return true;
+        }
+        for FloorGap { gap, .. } in gaps {
+            match gap {
+                KnownTipGap::Block(height) => is_complete &= self.require_block(leader, height),
+                KnownTipGap::Audit(requirement) if evidence.is_affordable(leader, &requirement) => {
+                    requirements.push(requirement)
+                }
+                _ => {}
+            }
+        }
+        is_complete
+    }
+
+    /// Asks the claimants of `winner` again, because a new block may have reached the monitors first, and the monitors, because
+    /// a reorg may have reached them last. If that does not help, the drawn peers may all be hostile, so more are drawn.
+    pub(super) fn wait_for_floor(&mut self, winner: TipIndex, gaps: &[FloorGap]) -> Halt {
+        let attested_work = gaps.iter().map(|floor| floor.work).max().unwrap_or(0);
+        let reason = UndecidedReason::BelowAttestedWork { work: self.get_work(winner), attested_work };
+        (self.plan.blocker, self.plan.needs_attestations) = (Some(reason.clone()), true);
+        if self.state.now() >= self.get_blocker_timeout() {
+            return Halt::Refuse(reason);
+        }
+        let mut peers = self.evidence.list_claimants(&[winner]);
+        peers.truncate(REFRESHED_CLAIMANT_COUNT);
+        let mut machines = peers.iter().flat_map(|peer| self.state.list_machines(*peer));
+        if machines.any(|endpoint| self.state.get_machine(endpoint).known_tip_refresh_count > 1)
+            || self.state.now() >= self.evidence.policy().claim_timeout / 2
+        {
+            self.widen_sample();
+        }
+        self.plan.known_tip_peers.clone_from(&peers);
+        self.refresh_claims(peers, RequestId::default()).ok();
+        Halt::Pending
+    }
+}

@@ -1,0 +1,90 @@
+//! Signed lists with roles.
+
+use std::ops::Range;
+
+use superblock_client::{ClientError, PeerListError};
+use superblock_wire::{KeyPair, PeerList, Roles, SignedPeerList, datagram::DatagramRequest};
+
+use crate::support::*;
+
+fn create_publisher() -> KeyPair {
+    KeyPair::from_private_key([200; 32])
+}
+
+fn create_network() -> TestNetwork {
+    let mut network = TestNetwork::new(16).with_monitors(3);
+    network.network_file.publisher = Some(create_publisher().signing_key());
+    network
+}
+
+fn sign_list(network: &TestNetwork, version: u64, peers: Range<usize>, roles: Roles) -> SignedPeerList {
+    let list = PeerList { version, peers: network.network_file.peers[peers].to_vec(), roles };
+    list.sign(network.network_file.genesis_hash(), &create_publisher()).unwrap()
+}
+
+fn publish_list(network: &TestNetwork, list: &SignedPeerList) {
+    network
+        .peers
+        .iter()
+        .for_each(|node| *node.peer_list.lock().unwrap() = (list.version(), Some(list.to_toml())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_that_the_monitors_name_is_fetched_before_the_draw() {
+    let network = create_network();
+    publish_list(&network, &sign_list(&network, 5, 8..16, network.network_file.roles.clone()));
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert!(report.result.is_ok() && report.is_attested && report.list_version == 5, "{report:?}");
+    for delisted in &network.peers[..8] {
+        assert!(
+            !delisted
+                .datagrams
+                .lock()
+                .unwrap()
+                .iter()
+                .any(|request| matches!(request, DatagramRequest::Claim { .. }))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_that_nobody_delivers_prevents_no_sync() {
+    let network = create_network();
+    network.get_monitors().iter().for_each(|monitor| monitor.peer_list.lock().unwrap().0 = 5);
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert!(report.result.is_ok() && report.is_attested && report.list_version == 0, "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn wallet_without_monitors_learns_them_and_stores_no_list_without_its_roles() {
+    let mut network = create_network();
+    let roles = std::mem::take(&mut network.network_file.roles);
+    let list = sign_list(&network, 5, 0..16, roles);
+    for (served, expected) in [(list.remove_roles(), (0, false)), (list, (5, true))] {
+        publish_list(&network, &served);
+        let client =
+            superblock_client::Client::new(network.network_file.clone(), None, network.build_options())
+                .unwrap();
+        expect_verified(&client).await;
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert_eq!((report.list_version, report.is_attested), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn imported_list_is_stored_if_it_is_newer_and_whole() {
+    let network = create_network();
+    let (client, list) =
+        (network.open_client(), sign_list(&network, 5, 8..16, network.network_file.roles.clone()));
+    let result = client.import_peer_list(&list.remove_roles().to_toml()).await;
+    assert!(matches!(result, Err(ClientError::PeerList(PeerListError::WrongRoles))), "{result:?}");
+    let foreign = PeerList::new(9, network.network_file.peers.clone());
+    let foreign = foreign.sign(network.network_file.genesis_hash(), &KeyPair::from_private_key([201; 32]));
+    let result = client.import_peer_list(&foreign.unwrap().to_toml()).await;
+    assert!(matches!(result, Err(ClientError::PeerList(PeerListError::WrongSignature(_)))), "{result:?}");
+    assert!(client.import_peer_list(&list.to_toml()).await.unwrap());
+    assert!(!client.import_peer_list(&list.to_toml()).await.unwrap());
+    let report = network.open_client().sync(TIMEOUT).await.unwrap();
+    assert!(report.result.is_ok() && report.list_version == 5, "{report:?}");
+    assert!(network.peers[..8].iter().all(|delisted| delisted.datagrams.lock().unwrap().is_empty()));
+}

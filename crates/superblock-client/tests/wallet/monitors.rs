@@ -1,0 +1,303 @@
+//! Syncs with a list that has monitors.
+
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use superblock_client::{Client, ClientOptions, SyncReport};
+use superblock_wire::{
+    KnownTip, Request, Response, TipSource, build_unknown_tip, datagram::DatagramRequest, relay::shorten_key,
+};
+use tokio::time::sleep;
+
+use crate::support::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+fn create_network(peer_count: u8) -> TestNetwork {
+    let network = TestNetwork::new(peer_count).with_monitors(3);
+    network.set_round_trip(ROUND_TRIP);
+    network
+}
+
+async fn run_sync(network: &TestNetwork, options: ClientOptions) -> SyncReport {
+    Client::new(network.network_file.clone(), None, options).unwrap().sync(TIMEOUT).await.unwrap()
+}
+
+#[track_caller]
+fn assert_main_tip(report: &SyncReport, height: u64) {
+    assert_eq!(
+        report.result.clone().map(|verified| verified.tip),
+        Ok(build_main_prover(height).tip()),
+        "{report:?}"
+    );
+}
+
+#[track_caller]
+fn assert_refusal(report: &SyncReport, code: &str) {
+    assert_eq!(report.result.as_ref().err().map(|reason| reason.get_code()), Some(code), "{report:?}");
+}
+
+fn stop_nodes(nodes: &[Arc<MockPeer>]) {
+    nodes.iter().for_each(|node| node.set_behavior(|_| Reaction::Ignore));
+}
+
+/// Makes `peers` claim a heavier tip and serve nothing of it.
+fn start_stallers(peers: &[Arc<MockPeer>]) {
+    for peer in peers {
+        peer.set_prover(&build_prover(build_branch("stall", TIP_HEIGHT - 5, TIP_HEIGHT + 40)));
+        peer.set_behavior(|request| match request {
+            Request::Claim | Request::SignedClaim { .. } | Request::Details | Request::Attest(_) => {
+                Reaction::Answer
+            }
+            _ => Reaction::Ignore,
+        });
+    }
+}
+
+fn mark_peers(network: &TestNetwork, monitors: Range<usize>, peers: Range<usize>) {
+    let prefixes =
+        Vec::from_iter(network.network_file.peers[peers].iter().map(|peer| shorten_key(&peer.key)));
+    network.get_monitors()[monitors]
+        .iter()
+        .for_each(|monitor| monitor.marks.lock().unwrap().faulty.clone_from(&prefixes));
+}
+
+/// Returns 8 peers, of which all but the last serve a lighter fork of 120 blocks.
+fn create_forked_network() -> TestNetwork {
+    let (network, fork) =
+        (create_network(8), build_prover(build_branch("fork", TIP_HEIGHT - 120, TIP_HEIGHT - 70)));
+    network.peers[..7].iter().for_each(|peer| peer.set_prover(&fork));
+    network
+}
+
+#[tokio::test(start_paused = true)]
+async fn attested_sync_takes_four_round_trips_and_asks_one_entry() {
+    let network = create_network(24);
+    let report = run_sync(&network, network.build_options()).await;
+    assert_main_tip(&report, TIP_HEIGHT);
+    assert!(report.is_attested);
+    assert_eq!((report.peers.len(), report.round_trip_count, network.count_connections()), (8, 4, 0));
+    assert!(report.elapsed < 5 * ROUND_TRIP, "{report:?}");
+    let datagrams = network.list_datagrams();
+    assert_eq!(
+        datagrams.iter().filter(|request| matches!(request, DatagramRequest::Attest { .. })).count(),
+        1
+    );
+    assert!(network.get_monitors().iter().all(|monitor| monitor.datagrams.lock().unwrap().is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn marked_stallers_are_not_drawn() {
+    for build_options in TRANSPORTS {
+        let network = create_network(24);
+        start_stallers(&network.peers[..7]);
+        mark_peers(&network, 0..2, 0..7);
+        let mut stallers = Vec::from_iter(network.network_file.peers[..7].iter().map(|peer| peer.key));
+        stallers.sort_unstable();
+        for _ in 0..20 {
+            let report = run_sync(&network, build_options(&network)).await;
+            assert_main_tip(&report, TIP_HEIGHT);
+            // 8 + ceil(12 * 7 / 24)
+            assert_eq!((&report.excluded_peers, report.peers.len()), (&stallers, 12));
+            assert!(report.elapsed < Duration::from_secs(1), "{report:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn marks_need_a_majority_and_leave_most_peers() {
+    for (peer_count, monitor_count, marked_count, expected) in
+        [(24, 1, 7, (0, 8)), (24, 3, 24, (9, 13)), (10, 3, 10, (2, 8)), (8, 3, 2, (0, 8))]
+    {
+        let network = create_network(peer_count);
+        mark_peers(&network, 0..monitor_count, 0..marked_count);
+        let report = run_sync(&network, network.build_options()).await;
+        assert_main_tip(&report, TIP_HEIGHT);
+        assert_eq!((report.excluded_peers.len(), report.peers.len()), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entries_that_omit_or_choose_attestations_hide_no_mark() {
+    let network = create_network(24);
+    start_stallers(&network.peers[..7]);
+    mark_peers(&network, 0..2, 0..7);
+    for (index, peer) in network.peers[..7].iter().enumerate() {
+        peer.monitors.lock().unwrap().drain(..1 + index % 3);
+    }
+    for _ in 0..40 {
+        let report = run_sync(&network, network.build_options()).await;
+        assert_main_tip(&report, TIP_HEIGHT);
+        assert_eq!(report.excluded_peers.len(), 7);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_peers_and_a_dead_monitor_cost_at_most_two_hedges() {
+    let network = create_network(24);
+    stop_nodes(&network.peers[..2]);
+    stop_nodes(&network.get_monitors()[2..]);
+    mark_peers(&network, 0..2, 0..2);
+    for _ in 0..60 {
+        let report = run_sync(&network, network.build_options()).await;
+        assert_main_tip(&report, TIP_HEIGHT);
+        assert!(report.elapsed < Duration::from_millis(750), "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_does_not_win_against_an_unheard_honest_peer() {
+    for build_options in TRANSPORTS {
+        let network = create_forked_network();
+        assert_main_tip(&run_sync(&network, build_options(&network)).await, TIP_HEIGHT);
+        stop_nodes(&network.peers[7..8]);
+        assert_refusal(&run_sync(&network, build_options(&network)).await, "below_attested_work");
+        // One compromised monitor changes nothing.
+        network.get_monitors()[0].set_prover(&network.peers[0].get_current_prover());
+        assert_refusal(&run_sync(&network, build_options(&network)).await, "below_attested_work");
+        stop_nodes(&network.get_monitors()[1..]);
+        assert_refusal(&run_sync(&network, build_options(&network)).await, "unattested");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn draw_of_only_hostile_peers_is_widened_to_an_honest_one() {
+    let (network, fork) =
+        (create_network(24), build_prover(build_branch("fork", TIP_HEIGHT - 120, TIP_HEIGHT - 70)));
+    network.peers[..23].iter().for_each(|peer| peer.set_prover(&fork));
+    for _ in 0..10 {
+        assert_main_tip(&run_sync(&network, network.build_options()).await, TIP_HEIGHT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_monitors_a_sync_needs_every_drawn_machine_ready() {
+    for build_options in TRANSPORTS {
+        let network = create_network(8);
+        stop_nodes(network.get_monitors());
+        let report = run_sync(&network, build_options(&network)).await;
+        assert_main_tip(&report, TIP_HEIGHT);
+        assert!(!report.is_attested && report.elapsed < Duration::from_secs(3), "{report:?}");
+        network.peers[0].is_ready.store(false, Ordering::Relaxed);
+        assert_refusal(&run_sync(&network, build_options(&network)).await, "unattested");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unready_attestations_do_not_count() {
+    let network = create_forked_network();
+    stop_nodes(&network.peers[7..8]);
+    for monitor in network.get_monitors() {
+        monitor.set_prover(&network.peers[0].get_current_prover());
+        monitor.is_ready.store(false, Ordering::Relaxed);
+    }
+    assert_refusal(&run_sync(&network, network.build_options()).await, "unattested");
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_attestations_give_the_floor_and_exclude_nobody() {
+    let network = create_network(9);
+    stop_nodes(&network.peers[..2]);
+    stop_nodes(network.get_monitors());
+    mark_peers(&network, 0..3, 0..2);
+    let (report, ()) = tokio::join!(run_sync(&network, network.build_options()), async {
+        sleep(Duration::from_millis(2500)).await;
+        network.get_monitors().iter().for_each(|monitor| monitor.set_behavior(|_| Reaction::Answer));
+    });
+    assert_main_tip(&report, TIP_HEIGHT);
+    assert!(report.is_attested && report.excluded_peers.is_empty(), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_waits_for_a_block_that_reached_the_monitors_first() {
+    let (network, next) = (create_network(24), build_main_prover(TIP_HEIGHT + 1));
+    network.get_monitors().iter().for_each(|monitor| monitor.set_prover(&next));
+    let (report, ()) = tokio::join!(run_sync(&network, network.build_options()), async {
+        sleep(Duration::from_millis(450)).await;
+        network.set_prover(&next);
+    });
+    assert_main_tip(&report, TIP_HEIGHT + 1);
+    assert!(report.elapsed < Duration::from_secs(1) && report.peers.len() == 8, "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn monitors_that_lag_or_have_a_lighter_fork_are_beaten() {
+    let fork = build_prover(build_branch("fork", TIP_HEIGHT - 500, TIP_HEIGHT - 450));
+    for prover in [build_main_prover(TIP_HEIGHT - 3), build_main_prover(TIP_HEIGHT - 500), fork] {
+        let network = create_network(8);
+        network.get_monitors().iter().for_each(|monitor| monitor.set_prover(&prover));
+        assert_main_tip(&run_sync(&network, network.build_options()).await, TIP_HEIGHT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocking_claim_or_known_tip_is_forwarded_to_every_monitor() {
+    for (build_options, names_known_tip) in
+        TRANSPORTS.into_iter().flat_map(|build| [(build, false), (build, true)])
+    {
+        let network = create_network(8);
+        let (peer, address) = (&network.peers[0], &network.network_file.peers[0]);
+        if names_known_tip {
+            peer.is_ready.store(false, Ordering::Relaxed);
+            *peer.known_tips.lock().unwrap() = vec![KnownTip { work: 1 << 100, ancestor: None }];
+        } else {
+            start_stallers(&network.peers[..1]);
+        }
+        let (report, ()) = tokio::join!(run_sync(&network, build_options(&network)), async {
+            sleep(Duration::from_millis(2500)).await;
+            for monitor in network.get_monitors() {
+                let complaints = monitor.complaints.lock().unwrap().clone();
+                let [complaint] = &complaints[..] else { panic!("{complaints:?}") };
+                let verified =
+                    complaint.verify(&peer.get_genesis_hash(), &address.key, &address.signing_key.unwrap());
+                assert_eq!(verified, Some(peer.get_claim()));
+                assert_eq!(complaint.signed.known_tips().is_empty(), !names_known_tip);
+                assert!(complaint.seed.challenges.contains(&monitor.build_attestation().unwrap().challenge));
+            }
+        });
+        assert_refusal(&report, "silent_higher_claim");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_honest_peers_cause_no_complaint() {
+    let network = create_network(8);
+    network.peers[..8].iter().for_each(|peer| {
+        peer.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+        peer.set_behavior(|request| match request {
+            Request::Update { .. } | Request::Proof { .. } => Reaction::AnswerAfter(Duration::from_secs(3)),
+            _ => Reaction::Answer,
+        });
+    });
+    assert_main_tip(&run_sync(&network, network.build_options()).await, TIP_HEIGHT + 1);
+    assert!(network.get_monitors().iter().all(|monitor| monitor.complaints.lock().unwrap().is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unsigned_claim_over_noise_blocks_no_sync() {
+    let network = create_network(8);
+    let heavier = build_prover(build_branch("stall", TIP_HEIGHT - 5, TIP_HEIGHT + 40));
+    let responses = [Response::Claim(heavier.get_claim().0), build_unknown_tip(&heavier)];
+    network.disable_relays();
+    for response in responses {
+        network.peers[0].set_behavior(move |_| Reaction::Replace(response.clone().into()));
+        let report = run_sync(&network, network.build_tcp_options()).await;
+        assert_main_tip(&report, TIP_HEIGHT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn phone_whose_datagrams_are_dropped_is_attested_over_noise() {
+    let network = create_network(24);
+    network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
+    mark_peers(&network, 0..3, 0..2);
+    let client = network.open_client();
+    for _ in 0..2 {
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert_main_tip(&report, TIP_HEIGHT);
+        assert_eq!(report.excluded_peers.len(), 2);
+    }
+}

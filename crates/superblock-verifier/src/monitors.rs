@@ -1,0 +1,175 @@
+//! What the monitors have attested: a floor on the work, and the peers not to draw.
+//!
+//! An attestation is no claim. It never selects a tip, and no mark removes a peer that has been drawn.
+
+use std::cmp::Reverse;
+
+use superblock_chain::Work;
+use superblock_proof::Proof;
+use superblock_wire::{
+    Attestation, Challenge, Marks,
+    message::{list_named_ancestors, shorten_hash},
+    relay::shorten_key,
+};
+
+use crate::{Candidate, Evidence, KnownTipGap, Peer, PeerIndex, TipIndex, tip::NamedBlock};
+
+/// Marks leave at least this many peers.
+const MINIMUM_ELIGIBLE_COUNT: usize = 8;
+/// The further peers that a sync would draw if all were excluded. They offset the exclusion of honest peers by hostile monitors.
+const EXCLUSION_OFFSET_COUNT: usize = 12;
+
+/// A tip that a monitor has attested while it was ready.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct AttestedTip {
+    work: Work,
+    /// The tip, and then its ancestors by descending height.
+    blocks: [NamedBlock; 6],
+}
+
+/// One listed monitor.
+#[derive(Debug)]
+pub(crate) struct Monitor {
+    pub(crate) candidate: Candidate,
+    has_answered: bool,
+    /// Its last ready attestation.
+    attestation: Option<Attestation>,
+    tips: Vec<AttestedTip>,
+}
+
+/// What a tip lacks against one monitor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FloorGap {
+    /// The attested work.
+    pub work: Work,
+    /// What the tip lacks.
+    pub gap: KnownTipGap,
+}
+
+impl Monitor {
+    pub(crate) fn new(candidate: Candidate) -> Self {
+        Self { candidate, has_answered: false, attestation: None, tips: Vec::new() }
+    }
+}
+
+impl Evidence {
+    /// Adds the verified `attestation` of the monitor at `index`.
+    pub(crate) fn add_attestation(&mut self, index: usize, attestation: &Attestation) {
+        let (monitor, Attestation { claim, details, .. }) = (&mut self.monitors[index], attestation);
+        monitor.has_answered = true;
+        if claim.is_ready {
+            let mut blocks = [(claim.tip.header.height, shorten_hash(&claim.tip.compute_hash())); 6];
+            blocks[1..].copy_from_slice(&list_named_ancestors(&self.consensus, claim, details));
+            blocks.sort_by_key(|(height, _)| Reverse(*height));
+            let tip = AttestedTip { work: claim.tip.header.work, blocks };
+            monitor.tips.retain(|other| *other != tip);
+            monitor.tips.push(tip);
+            monitor.attestation = Some(attestation.clone());
+        }
+    }
+
+    /// Returns whether the list has monitors.
+    pub fn has_monitors(&self) -> bool {
+        !self.monitors.is_empty()
+    }
+
+    fn count_majority(&self) -> usize {
+        self.monitors.len() / 2 + 1
+    }
+
+    fn list_attestations(&self) -> impl Iterator<Item = &Attestation> {
+        self.monitors.iter().filter_map(|monitor| monitor.attestation.as_ref())
+    }
+
+    /// Returns whether more than half of the listed monitors have given a ready attestation.
+    pub fn is_attested(&self) -> bool {
+        self.list_attestations().count() >= self.count_majority()
+    }
+
+    pub(crate) fn list_challenges(&self) -> Vec<Challenge> {
+        self.list_attestations().map(|attestation| attestation.challenge).collect()
+    }
+
+    /// Returns the highest list version that a majority of the monitors has reached, or 0.
+    pub fn find_attested_list_version(&self) -> u64 {
+        let mut versions =
+            Vec::from_iter(self.list_attestations().map(|own| Reverse(own.details.list_version)));
+        versions.sort_unstable();
+        versions.get(self.count_majority() - 1).map_or(0, |version| version.0)
+    }
+
+    /// Returns the number of monitors that mark `peer` as faulty, and the number that mark it at all.
+    fn count_marks(&self, peer: &Peer) -> (usize, usize) {
+        let prefix = shorten_key(&peer.candidate.key);
+        self.list_attestations().fold((0, 0), |(faulty_count, mark_count), attestation| {
+            let Marks { faulty, down } = &attestation.marks;
+            let is_faulty = faulty.contains(&prefix);
+            (
+                faulty_count + usize::from(is_faulty),
+                mark_count + usize::from(is_faulty || down.contains(&prefix)),
+            )
+        })
+    }
+
+    /// Returns whether a majority of the monitors marks `peer`.
+    pub fn is_marked(&self, peer: PeerIndex) -> bool {
+        self.count_marks(&self.peers[peer.0]).1 >= self.count_majority()
+    }
+
+    /// Returns whether the monitors that have not answered could make the sync attested, or complete a majority for a mark.
+    pub fn lacks_attestations(&self) -> bool {
+        let missing_count = self.monitors.iter().filter(|monitor| !monitor.has_answered).count();
+        let is_open = |count| {
+            (self.count_majority().saturating_sub(missing_count)..self.count_majority()).contains(&count)
+        };
+        is_open(self.list_attestations().count())
+            || self.peers.iter().any(|peer| is_open(self.count_marks(peer).1))
+    }
+
+    /// Excludes the marked peers that have not been drawn, faulty ones first, and raises the number to draw. It has an effect only once.
+    pub(crate) fn exclude_marked_peers(&mut self) {
+        if std::mem::replace(&mut self.has_applied_marks, true) {
+            return;
+        }
+        let listed_count = self.peers.iter().filter(|peer| !peer.is_delisted).count();
+        let undrawn = (self.draw_position..self.peers.len()).map(PeerIndex);
+        let mut marked = Vec::from_iter(undrawn.filter(|peer| self.is_marked(*peer)));
+        marked.sort_by_key(|peer| self.count_marks(&self.peers[peer.0]).0 < self.count_majority());
+        marked.truncate((2 * listed_count / 5).min(listed_count.saturating_sub(MINIMUM_ELIGIBLE_COUNT)));
+        marked.iter().for_each(|peer| self.peers[peer.0].is_excluded = true);
+        let offset_count = (EXCLUSION_OFFSET_COUNT * marked.len()).div_ceil(listed_count.max(1));
+        self.policy.peer_count = self.policy.peer_count.saturating_add(offset_count);
+    }
+
+    /// Returns whether a monitor has attested `tip` or named it as an ancestor.
+    pub fn is_attested_block(&self, tip: TipIndex) -> bool {
+        let block = self.get_tip(tip).to_named_block();
+        self.monitors
+            .iter()
+            .flat_map(|monitor| &monitor.tips)
+            .any(|attested| attested.blocks.contains(&block))
+    }
+
+    /// Returns the cheapest gaps that `winner`, whose proof is `proof`, must close to beat a majority of the listed monitors. A
+    /// monitor is beaten like a known tip, in any of its ready attestations. Unless the sync is attested, the result is incomplete.
+    pub fn list_floor_gaps(&self, winner: TipIndex, proof: &Proof) -> Vec<FloorGap> {
+        let estimate_cost = |gap: &Option<FloorGap>| {
+            gap.map(|FloorGap { work, gap }| match gap {
+                KnownTipGap::Block(_) => (0, work),
+                KnownTipGap::Audit(requirement) => (self.count_missing_samples(winner, &requirement), work),
+                KnownTipGap::Work => (usize::MAX, work),
+            })
+        };
+        let find_gap = |&AttestedTip { work, blocks }: &AttestedTip| {
+            let starts = [blocks[0], blocks[blocks.len() - 1]];
+            Some(FloorGap { work, gap: self.find_gap(winner, proof, work, &blocks, &starts)? })
+        };
+        let gaps = self
+            .monitors
+            .iter()
+            .filter_map(|monitor| monitor.tips.iter().map(find_gap).min_by_key(estimate_cost));
+        let mut gaps = Vec::from_iter(gaps);
+        gaps.sort_by_key(estimate_cost);
+        gaps.into_iter().take(self.count_majority()).flatten().collect()
+    }
+}
