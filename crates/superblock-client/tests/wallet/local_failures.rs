@@ -325,6 +325,7 @@ async fn a_peer_that_answers_only_datagrams_is_heard_after_a_denial_of_udp() {
 async fn a_payment_is_unknown_if_a_local_failure_leaves_a_peer_unasked() {
     for (error_kind, expected) in [
         (io::ErrorKind::OutOfMemory, PaymentStatus::Unknown),
+        (io::ErrorKind::NotFound, PaymentStatus::Unknown),
         (io::ErrorKind::ConnectionRefused, PaymentStatus::NotFound),
     ] {
         let network = TestNetwork::new(8);

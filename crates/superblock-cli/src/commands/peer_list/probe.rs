@@ -8,7 +8,7 @@ use superblock_client::{
     PaymentStatus, PeerOutcome, SyncReport, Transport, UndecidedReason,
 };
 use superblock_net::{
-    dial::{MAXIMUM_ADDRESSES_PER_NAME, connect_tcp, get_system_resolver, has_route, resolve_host},
+    dial::{MAXIMUM_ADDRESSES_PER_NAME, connect_tcp, get_absolute_resolver, has_route, resolve_host},
     transport::{self, ByteCounter},
 };
 use superblock_wire::{
@@ -77,7 +77,7 @@ impl Machine {
         let mut addresses = match peer.host.clone() {
             // The addresses of `localhost` are one machine, whose node listens on either.
             Host::Name(name) if name != "localhost" => {
-                let lookup = tokio::task::spawn_blocking(move || get_system_resolver()(&name));
+                let lookup = tokio::task::spawn_blocking(move || get_absolute_resolver()(&name));
                 // The TCP probe reports a name that does not resolve.
                 BTreeSet::from_iter(lookup.await.into_iter().flatten().flatten())
             }
