@@ -51,6 +51,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
 | [million-syncs](million-syncs.md) | A million syncs that finish | |
 | [mutation-testing](mutation-testing.md) | Mutation testing | |
+| [names](names.md) | Names: one lookup, and no failure is silence | |
 | [node-faults](node-faults.md) | How a node learns that it is wrong about itself | |
 | [node-scheduler](node-scheduler.md) | One scheduler for all client work | |
 | [overload](overload.md) | Overload: a long queue for connections, and admission before a sync starts | [relayed-claims](relayed-claims.md) |
@@ -82,4 +83,4 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [trusted-core](trusted-core.md) | A trusted core that judges every timeout | partly: [late-claims](late-claims.md) |
 | [wallet-api](wallet-api.md) | The wallet API, its state and its payment proofs | |
 | [wallet-daily-work](wallet-daily-work.md) | Sending, many payments and cheap following | partly: [payments](payments.md) |
-| [wallet-networks](wallet-networks.md) | The wallet on real networks: dead machines, names, blocked UDP and slow links | partly: [trusted-core](trusted-core.md) |
+| [wallet-networks](wallet-networks.md) | The wallet on real networks: dead machines, names, blocked UDP and slow links | partly: [trusted-core](trusted-core.md), [names](names.md) |
