@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use superblock_wire::{
     KeyPair, TipSource,
-    datagram::{Cookie, DatagramRequest, PeerAuthenticator, PeerRequest, SignedClaim, Tag},
+    datagram::{Cookie, DatagramRequest, PeerAuthenticator, PeerRequest, SignedClaim, Subject, Tag},
     relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayRequest, RelayedClaims, shorten_key},
 };
 
@@ -19,8 +19,12 @@ pub(crate) static PEER_EXCHANGE: LazyLock<(PeerRequest, PeerAuthenticator)> = La
     let create_authenticator = |local: &KeyPair, peer: &KeyPair| {
         PeerAuthenticator::new(&genesis, local, &peer.public_key(), Some(&peer.signing_key()))
     };
-    let request =
-        create_authenticator(&sender, &KEY_PAIR).create_request(Tag::default(), NONCE, Cookie::default());
+    let request = create_authenticator(&sender, &KEY_PAIR).create_request(
+        Subject::Claim,
+        Tag::default(),
+        NONCE,
+        Cookie::default(),
+    );
     (request, create_authenticator(&KEY_PAIR, &sender))
 });
 
@@ -59,6 +63,6 @@ pub fn check_peer_request(bytes: &[u8]) {
         return;
     };
     assert_eq!(PeerRequest::decode(&request.encode()), Some(request));
-    assert_eq!(DatagramRequest::decode(bytes), Some(request.to_claim_request()));
+    assert_eq!(DatagramRequest::decode(bytes), Some(request.to_client_request()));
     assert_eq!(receiver.verify_request(&request), request == *authentic);
 }

@@ -1,7 +1,7 @@
 //! The interface between the node's core and its proof server and HTTP API.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::SocketAddr,
     sync::{
         Arc,
@@ -21,6 +21,7 @@ use crate::{
     Clock, NodeMetrics, PeerListStore, Problem, ProblemSet, Snapshot, SubmitError,
     known_tips::KnownTips,
     lost_peers::{LostPeers, PeerIdentity},
+    monitor::Monitor,
     peer::{Peer, PeerError, protocol::SyncStatus},
     pool::{Origin, RankClass, TransactionPool},
     readiness::{ChainProgress, SeedReports},
@@ -85,6 +86,9 @@ struct SharedState {
     known_tips: Mutex<KnownTips>,
     lost_peers: Mutex<LostPeers>,
     survey_requests: Notify,
+    monitor: Monitor,
+    requested_dials: Mutex<BTreeSet<PeerAddress>>,
+    dial_requests: Notify,
     inbound_peers: mpsc::Sender<(Connection, SocketAddr)>,
     corrupt_heights: mpsc::Sender<u64>,
 }
@@ -118,6 +122,9 @@ impl NodeHandle {
             known_tips: Mutex::new(KnownTips::new(rand::random())),
             lost_peers: Mutex::default(),
             survey_requests: Notify::new(),
+            monitor: Monitor::default(),
+            requested_dials: Mutex::default(),
+            dial_requests: Notify::new(),
             metrics,
             inbound_peers: inbound_sender,
             corrupt_heights: corrupt_sender,
@@ -306,6 +313,22 @@ impl NodeHandle {
 
     pub(crate) fn survey_requests(&self) -> &Notify {
         &self.0.survey_requests
+    }
+
+    pub(crate) fn monitor(&self) -> &Monitor {
+        &self.0.monitor
+    }
+
+    /// Asks the peer network to connect to the listed peer at `address`, beyond the limit on outbound peers.
+    pub(crate) fn request_dial(&self, address: &PeerAddress) {
+        self.0.requested_dials.lock().insert(address.clone().remove_signing_key());
+        self.0.dial_requests.notify_one();
+    }
+
+    /// Returns the next arguments of [`Self::request_dial`]. Dropping the future loses none.
+    pub(crate) async fn take_requested_dials(&self) -> BTreeSet<PeerAddress> {
+        self.0.dial_requests.notified().await;
+        std::mem::take(&mut self.0.requested_dials.lock())
     }
 
     /// Records that the proof server has a backlog, and lacks the CPU time for it.

@@ -19,6 +19,7 @@ mod known_tips;
 mod lost_peers;
 mod metrics;
 mod miner;
+mod monitor;
 mod node;
 pub mod peer;
 mod peer_list;

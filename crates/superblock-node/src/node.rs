@@ -14,6 +14,7 @@ use crate::{
     descriptors::fit_reserved_count,
     http,
     miner::run_miner,
+    monitor::MarkFile,
     peer::{PeerNetwork, announce_transactions, run_surveys},
     peer_list::exchange_lists,
     pool::PoolFile,
@@ -102,6 +103,7 @@ impl Node {
         chain.remove_confirmed_transactions();
         chain.handle.peer_list().set_publisher(&config.network, &data_directory);
         chain.handle.peer_list().set_configured_peers(&config.network, &config.relayed_peers);
+        let mark_file = MarkFile::restore_marks(chain.handle.clone(), data_directory.clone(), genesis_hash);
         set_up_node(&chain.handle)?;
 
         // A completed connect restarts a client's timer, so the node listens only once it can answer.
@@ -131,6 +133,7 @@ impl Node {
             tasks.spawn(run_miner(chain, miner_config));
         }
         tasks.spawn(exchange_lists(handle.clone(), config.peers.source_ip));
+        tasks.spawn(mark_file.save_changes());
         if let Some(listener) = http_listener {
             tasks.spawn(http::run(listener, handle.clone(), metrics));
         }

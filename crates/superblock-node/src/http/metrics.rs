@@ -11,7 +11,7 @@ use prometheus_client::{
 };
 
 use super::HttpState;
-use crate::{NodeHandle, server::ServerMetrics};
+use crate::{NodeHandle, monitor::MonitorCollector, server::ServerMetrics};
 
 pub(super) fn build_registry(node: &NodeHandle, server_metrics: &ServerMetrics) -> Registry {
     let mut registry = Registry::default();
@@ -19,6 +19,7 @@ pub(super) fn build_registry(node: &NodeHandle, server_metrics: &ServerMetrics) 
     let prefixed_registry = registry.sub_registry_with_prefix("superblock");
     node.metrics().register(prefixed_registry);
     server_metrics.register(prefixed_registry);
+    prefixed_registry.register_collector(Box::new(MonitorCollector(node.clone())));
     registry
 }
 

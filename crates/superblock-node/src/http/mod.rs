@@ -5,6 +5,7 @@
 mod api;
 mod error;
 mod metrics;
+mod peers;
 mod status_page;
 mod transactions;
 
@@ -71,6 +72,7 @@ pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: Server
         .route("/v1/status", get(api::get_status))
         .route("/v1/blocks/{block}", get(api::get_block))
         .route("/v1/blocks/{block}/transactions", get(transactions::get_block_transactions))
+        .route("/v1/peers", get(peers::get_peers))
         .route("/v1/proof", get(api::get_proof))
         .route("/v1/transactions", post(api::post_transaction))
         .route("/v1/transactions/{id}", get(transactions::get_transaction))

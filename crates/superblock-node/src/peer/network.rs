@@ -144,6 +144,11 @@ impl PeerNetwork {
             tokio::select! {
                 Ok(()) = snapshots.changed() => {}
                 Ok(()) = self.seeds.changed() => self.apply_seeds(),
+                addresses = handle.take_requested_dials() => for address in addresses {
+                    if self.selector.begin_requested_dial(&address, &self.list_peers(), Instant::now()) {
+                        self.open_outbound(address);
+                    }
+                },
                 Some((connection, address)) = inbound_peers.recv() => self.open_inbound(connection, address),
                 Some(result) = self.tasks.join_next() => match result.map_err(JoinError::try_into_panic) {
                     Ok(event) => self.handle_event(event),

@@ -6,7 +6,7 @@
 //! - An inbound peer beyond the limit evicts one of the newer half of the largest network group.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     net::IpAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -50,6 +50,8 @@ pub(super) struct PeerSelector {
     pub probed_address: Option<PeerAddress>,
     /// The connections that seeds ended and that have not been replaced.
     lost_seed_count: usize,
+    /// The listed keys that the node has dialed as a monitor. They evict no other peer, because their claims may be false.
+    requested_keys: HashSet<PublicKey>,
 }
 
 impl PeerSelector {
@@ -64,6 +66,7 @@ impl PeerSelector {
             next_probe_time: now + draw_rotation_delay(&config),
             probed_address: None,
             lost_seed_count: 0,
+            requested_keys: HashSet::new(),
         }
     }
 
@@ -96,6 +99,16 @@ impl PeerSelector {
         self.lost_seed_count = self.lost_seed_count.saturating_sub(1);
         self.dials.insert(address.clone(), now);
         Some(address)
+    }
+
+    /// Records the attempt at `address` that a monitor needs, unless that key is connected, being dialed or banned.
+    pub fn begin_requested_dial(&mut self, address: &PeerAddress, peers: &[Arc<Peer>], now: Instant) -> bool {
+        let can_dial = !self.dials.contains_key(address) && self.can_dial(address, true, peers, now);
+        if can_dial {
+            self.dials.insert(address.clone(), now);
+            self.requested_keys.insert(address.key);
+        }
+        can_dial
     }
 
     /// Returns a connected name of replicas that is due for a new connection, which may reach another of them.
@@ -208,7 +221,10 @@ impl PeerSelector {
             let duplicate = rivals.iter().find(|peer| {
                 peer.address.as_ref().is_some_and(|other| self.book.is_same_peer(address, other))
             });
-            if duplicate.is_some() || rivals.len() < self.config.outbound_limit {
+            if duplicate.is_some()
+                || rivals.len() < self.config.outbound_limit
+                || self.requested_keys.contains(&address.key)
+            {
                 return duplicate.copied();
             }
             let seed_count =

@@ -11,8 +11,8 @@ use superblock_chain::Hash;
 use superblock_net::{FileAccess, read_bounded_file};
 use superblock_store::DataDirectory;
 use superblock_wire::{
-    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, Roles, SignedPeerList,
-    SigningKey, count_peers,
+    MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, PublicKey, Roles,
+    SignedPeerList, SigningKey, count_peers,
 };
 
 use crate::replace_data_file;
@@ -71,6 +71,14 @@ impl ServedList {
     }
 }
 
+/// What a list assigns to a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Peer,
+    Monitor,
+    Entry,
+}
+
 /// The machines that an up-to-date wallet uses.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(crate) struct ActiveList {
@@ -80,8 +88,17 @@ pub(crate) struct ActiveList {
 
 impl ActiveList {
     /// Returns the peers, the monitors and the entries.
-    pub(crate) fn list_addresses(&self) -> impl Iterator<Item = &PeerAddress> {
-        self.peers.iter().chain(&self.roles.monitors).chain(&self.roles.entries)
+    pub(crate) fn list_addresses(&self) -> impl Iterator<Item = (Role, &PeerAddress)> {
+        let groups = [
+            (Role::Peer, &*self.peers),
+            (Role::Monitor, &self.roles.monitors),
+            (Role::Entry, &self.roles.entries),
+        ];
+        groups.into_iter().flat_map(|(role, addresses)| std::iter::repeat(role).zip(addresses))
+    }
+
+    pub(crate) fn find_role(&self, key: &PublicKey) -> Option<Role> {
+        self.list_addresses().find(|(_, address)| address.key == *key).map(|(role, _)| role)
     }
 }
 
@@ -122,7 +139,7 @@ impl PeerListStore {
         let peers = BTreeSet::from_iter(network.peers.iter().chain(other_peers).cloned());
         let mut list = ActiveList { peers: Arc::default(), roles: network.roles.clone() };
         // A seed that is a monitor or an entry is no peer.
-        let is_peer = |peer: &PeerAddress| list.list_addresses().all(|other| other.key != peer.key);
+        let is_peer = |peer: &PeerAddress| list.find_role(&peer.key).is_none();
         list.peers = Arc::new(peers.into_iter().filter(is_peer).collect());
         let _guard = self.write_lock.lock();
         self.configured.store(Arc::new((list, network.minimum_list_version)));

@@ -10,7 +10,9 @@ use std::{
 use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_net::transport::{ByteCounter, Connection, EncryptedRequest, TransportError};
 use superblock_wire::{
-    MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, build_unknown_tip, encode_responses,
+    MAXIMUM_MONITOR_COUNT, MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, build_unknown_tip,
+    datagram::Subject,
+    encode_responses,
     message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, Response, SendRefusal, decode, encode},
     noise::MAXIMUM_MESSAGE_LENGTH,
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
@@ -28,6 +30,7 @@ use super::{
 use crate::{
     AdoptListError,
     blocking::run_blocking,
+    monitor::Sender,
     pool::{Origin, SubmitError},
 };
 
@@ -53,8 +56,8 @@ enum CloseReason {
         "the connection reached a limit with {request_count} requests and {response_byte_count} response bytes in {age:?}"
     )]
     Quota { request_count: usize, response_byte_count: usize, age: Duration },
-    #[error("a relay request names {0} peers, expected at most {MAXIMUM_RELAYED_PEERS}")]
-    RelayedPeerCount(usize),
+    #[error("a relay request names {count} keys, expected at most {limit}")]
+    RelayedPeerCount { count: usize, limit: usize },
     #[error("the relay has reached its limit of unanswered requests")]
     RelayFull,
 }
@@ -67,7 +70,7 @@ impl CloseReason {
             Self::Respond(RespondError::Read(superblock_chain::ReadError::Corrupt { .. })) => {
                 Refusal::ReadError
             }
-            Self::Transport(_) | Self::Decode(_) | Self::Respond(_) | Self::RelayedPeerCount(_) => {
+            Self::Transport(_) | Self::Decode(_) | Self::Respond(_) | Self::RelayedPeerCount { .. } => {
                 Refusal::Invalid
             }
             Self::RelayFull => Refusal::Overload,
@@ -261,12 +264,16 @@ impl Session<'_> {
         self.answer_queued_requests(&source).await
     }
 
-    async fn relay_claims(&self, request: RelayRequest) -> Result<Response, CloseReason> {
-        if request.peers.len() > MAXIMUM_RELAYED_PEERS {
-            return Err(CloseReason::RelayedPeerCount(request.peers.len()));
+    async fn relay_request(&self, subject: Subject, request: &RelayRequest) -> Result<Response, CloseReason> {
+        let limit = if subject == Subject::Claim { MAXIMUM_RELAYED_PEERS } else { MAXIMUM_MONITOR_COUNT };
+        if request.peers.len() > limit {
+            return Err(CloseReason::RelayedPeerCount { count: request.peers.len(), limit });
         }
-        let claims = self.server.relay.fetch_claims(self.source, request).await;
-        claims.map(Response::RelayedClaims).ok_or(CloseReason::RelayFull)
+        self.server
+            .relay
+            .fetch_response(self.source, subject, request.clone())
+            .await
+            .ok_or(CloseReason::RelayFull)
     }
 
     async fn answer_queued_requests(&mut self, source: &NodeSource) -> Result<Vec<Vec<u8>>, CloseReason> {
@@ -275,11 +282,16 @@ impl Session<'_> {
             let request = decode(&bytes)?;
             let responses = match &request {
                 // The earlier responses are written before the wait for other nodes.
-                Request::Relay(_) if !messages.is_empty() => {
+                Request::Relay(_) | Request::Attest(_) if !messages.is_empty() => {
                     self.queued_requests.push_front(bytes);
                     break;
                 }
-                Request::Relay(request) => vec![self.relay_claims(request.clone()).await?],
+                Request::Relay(request) => vec![self.relay_request(Subject::Claim, request).await?],
+                Request::Attest(request) => vec![self.relay_request(Subject::Attestation, request).await?],
+                Request::Complaint(complaint) => {
+                    self.server.node.monitor().add_complaint(Sender::Connection(self.source), complaint);
+                    self.responder.build_responses(source, &Request::Details)?
+                }
                 request => self.responder.build_responses(source, request)?,
             };
             messages.extend(encode_responses(&responses)?);

@@ -9,8 +9,8 @@ use std::{
 use superblock_wire::{
     Request,
     datagram::{
-        DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_BODY_LENGTH, PeerRequest,
-        is_query_request, set_overload_mark, split_body,
+        DatagramReply, DatagramRequest, DatagramResponder, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest,
+        Subject, is_query_request, set_overload_mark, split_body,
     },
 };
 
@@ -24,6 +24,7 @@ use super::{
     scheduler::{Class, Datagram, DatagramJob, DeferredReply},
     source::NodeSource,
 };
+use crate::monitor::Sender;
 
 /// The datagrams that a turn reads. They cost far less than their replies, so a backlog forms in the
 /// scheduler, where requests have a class and a source, and not in the socket.
@@ -73,7 +74,9 @@ impl DatagramService {
                         now,
                     );
                 }
-                if flags.follows_loss && matches!(request, DatagramRequest::Claim { .. }) {
+                // The kernel's filter reads only this bit.
+                if request.get_cookie().is_none() && datagram.last().is_some_and(|byte| byte & LOSS_BIT != 0)
+                {
                     self.server.socket_load.record_priority_claim(source);
                 }
                 let is_valid =
@@ -83,6 +86,10 @@ impl DatagramService {
                         if self.repeat_counter.record_request(source, nonce) =>
                     {
                         Class::RepeatedClaim
+                    }
+                    DatagramRequest::Complaint { .. } if !self.server.node.monitor().is_active() => {
+                        self.server.socket_load.record_invalid(source, datagram);
+                        return self.server.metrics.record_datagrams(DatagramOutcome::Invalid, 1);
                     }
                     _ if request.get_cookie().is_some_and(is_valid) => Class::Admitted,
                     _ => Class::Claim,
@@ -124,12 +131,18 @@ impl DatagramService {
     fn answer_datagrams(&self, class: Class, mut datagrams: Vec<Datagram>) -> Duration {
         // An admitted job is one datagram with a valid cookie.
         let is_relayed = |(request, _): &mut Datagram| {
-            class == Class::Admitted && matches!(request, DatagramRequest::Relay { .. })
+            class == Class::Admitted
+                && matches!(request, DatagramRequest::Relay { .. } | DatagramRequest::Attest { .. })
         };
-        let Some((DatagramRequest::Relay { tag, request, .. }, path)) = datagrams.pop_if(is_relayed) else {
-            return self.send_replies(class, datagrams);
+        let (subject, tag, request, path) = match datagrams.pop_if(is_relayed) {
+            Some((DatagramRequest::Relay { tag, request, .. }, path)) => (Subject::Claim, tag, request, path),
+            Some((DatagramRequest::Attest { tag, request, .. }, path)) => {
+                (Subject::Attestation, tag, request, path)
+            }
+            _ => return self.send_replies(class, datagrams),
         };
-        let is_queued = self.server.relay.queue_datagram(get_source(path.client), request, tag, path);
+        let is_queued =
+            self.server.relay.queue_datagram(get_source(path.client), subject, request, tag, path);
         let outcome = if is_queued { DatagramOutcome::Relay } else { DatagramOutcome::Dropped };
         self.server.metrics.record_datagrams(outcome, 1);
         Duration::ZERO
@@ -139,7 +152,7 @@ impl DatagramService {
         let (source, metrics) = (NodeSource::load(&self.server), &self.server.metrics);
         // With a backlog, no update is built for a stripe: its client can ask for that with its cookie.
         let builds_stripes = Class::CLAIMS.contains(&class) && !self.server.scheduler.has_job(&Class::CLAIMS);
-        for (request, _) in &datagrams {
+        for (request, path) in &datagrams {
             let result = match *request {
                 DatagramRequest::Claim { stripe: Some(range), .. }
                     if builds_stripes && source.is_recent(range.rounded_height) =>
@@ -148,6 +161,14 @@ impl DatagramService {
                 }
                 DatagramRequest::Data { tip, range, .. } if class == Class::Admitted => {
                     source.load_update(tip, range.rounded_height)
+                }
+                DatagramRequest::Complaint { ref complaint, .. } => {
+                    self.server
+                        .node
+                        .monitor()
+                        .add_complaint(Sender::Datagram(get_source(path.client)), complaint);
+                    metrics.record_datagrams(DatagramOutcome::Complaint, 1);
+                    Ok(())
                 }
                 _ => Ok(()),
             };
@@ -195,7 +216,11 @@ impl DatagramService {
                     metrics.clients().record_datagram(*client, request.get_tag().session, now);
                     DatagramOutcome::Claim
                 }
-                DatagramReply::Hello { .. } | DatagramReply::Attestation { .. } => DatagramOutcome::Claim,
+                DatagramReply::Hello { tag, .. } => {
+                    metrics.clients().record_datagram(requests[index].0, tag.session, now);
+                    DatagramOutcome::Hello
+                }
+                DatagramReply::Attestation { .. } => DatagramOutcome::Attestation,
                 DatagramReply::Data { .. } => DatagramOutcome::Data,
                 DatagramReply::Unavailable { .. } => DatagramOutcome::Unavailable,
             };

@@ -43,10 +43,14 @@ pub(super) enum DatagramOutcome {
     Dropped,
     Invalid,
     Relay,
+    Hello,
+    Attestation,
+    Complaint,
 }
 
 /// In the order of the variants of [`DatagramOutcome`].
-const DATAGRAM_LABELS: [&str; 6] = ["claim", "data", "unavailable", "dropped", "invalid", "relay"];
+const DATAGRAM_LABELS: [&str; 9] =
+    ["claim", "data", "unavailable", "dropped", "invalid", "relay", "hello", "attestation", "complaint"];
 
 /// What the server counts besides datagrams and connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -267,7 +271,10 @@ impl ServerMetrics {
             client_count: self.0.clients.client_count.get(),
             kernel_drop_count: self.0.event_counters[Event::DroppedDatagram as usize].get()
                 + self.0.event_counters[Event::DroppedSyn as usize].get(),
-            claim_count: count_datagrams(DatagramOutcome::Claim),
+            claim_count: [DatagramOutcome::Claim, DatagramOutcome::Hello, DatagramOutcome::Attestation]
+                .map(count_datagrams)
+                .iter()
+                .sum(),
             relay_count: count_datagrams(DatagramOutcome::Relay),
             data_count: count_datagrams(DatagramOutcome::Data)
                 + count_datagrams(DatagramOutcome::Unavailable),

@@ -65,11 +65,16 @@ pub use self::{
     listener::{ServerSockets, bind_listener},
     metrics::ServerMetrics,
 };
-pub(crate) use self::{metrics::RequestCounts, monitor::ListStatus};
+pub(crate) use self::{
+    metrics::RequestCounts,
+    monitor::ListStatus,
+    relay::{ListedMachine, ListedMachines},
+};
 use crate::{
     NodeHandle,
     blocking::{NestedRuntime, run_blocking},
     descriptors::fit_client_count,
+    monitor::run_monitor,
 };
 
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -168,6 +173,12 @@ fn spawn_tasks(
     tasks.spawn(monitor_task);
     tasks.spawn(relay::start_batches(server.clone()));
     tasks.spawn(filter_task);
+    tasks.spawn(run_monitor(
+        server.node.clone(),
+        server.key_pair.public_key(),
+        ListedMachines(server.clone()),
+        sockets.source_ip,
+    ));
     let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
     tasks.spawn(listener::accept_connections(listener, table, move |stream, slot| {
         server.socket_load.record_accept(get_source(slot.remote_address()));

@@ -20,8 +20,10 @@ pub(crate) struct ListStatus {
     /// `None` until the server has started.
     pub local_key: Option<PublicKey>,
     pub has_local_key: bool,
-    /// The first address of each other key, with whether it answers by UDP, or `None` if it is not probed.
+    /// The first address of each other peer, with whether it answers by UDP, or `None` if it is not probed.
     pub peers: Vec<(PeerAddress, Option<bool>)>,
+    /// The same for the monitors.
+    pub monitors: Vec<(PeerAddress, Option<bool>)>,
 }
 
 impl ListStatus {

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use superblock_chain::{ChainView, Hash, ReadError};
 use superblock_proof::{Prover, Update};
 use superblock_wire::{
-    KnownTip, ProcessId, Request, RespondError, TipSource,
+    Attestation, KnownTip, ProcessId, Request, RespondError, TipSource,
     datagram::encode_query_body,
     encode_update,
     message::{ShortHash, shorten_hash},
@@ -144,6 +144,11 @@ impl TipSource for NodeSource {
 
     fn get_named_peer_list(&self) -> Option<Vec<u8>> {
         self.server.node.peer_list().get_named_bytes()
+    }
+
+    fn build_attestation(&self) -> Option<Attestation> {
+        let (claim, details) = self.get_claim();
+        self.server.node.monitor().build_attestation(claim, details)
     }
 
     fn is_pending(&self, id: &Hash) -> bool {

@@ -8,6 +8,8 @@ mod fixture;
 mod hostile;
 mod hostile_seeds;
 mod known_tips;
+mod mock_peer;
+mod monitor;
 mod network;
 mod pool;
 mod readiness;

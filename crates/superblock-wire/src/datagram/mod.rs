@@ -13,7 +13,7 @@ mod signed_claim;
 
 pub use cookie::{COOKIE_EPOCH, Cookie};
 pub use overload::{LOSS_BIT, RequestFlags, has_overload_mark, set_overload_mark};
-pub use peer_request::{PeerAuthenticator, PeerRequest};
+pub use peer_request::{PeerAuthenticator, PeerRequest, Subject};
 pub use query::{encode_query_body, is_query_request};
 pub(crate) use responder::sign_current_claims;
 pub use responder::{DatagramResponder, split_body};
@@ -66,6 +66,8 @@ const HELLO_REQUEST: u8 = 0x15;
 const ATTEST_REQUEST: u8 = 0x16;
 const ATTESTATION_REQUEST: u8 = 0x17;
 const COMPLAINT: u8 = 0x18;
+/// The first bytes of the requests that need no cookie.
+pub const COOKIELESS_REQUESTS: [u8; 4] = [CLAIM_REQUEST, HELLO_REQUEST, ATTESTATION_REQUEST, COMPLAINT];
 const CLAIM_REPLY: u8 = 0x91;
 const DATA_REPLY: u8 = 0x92;
 const UNAVAILABLE_REPLY: u8 = 0x93;

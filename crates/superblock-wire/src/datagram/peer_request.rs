@@ -1,6 +1,6 @@
-//! A relay's claim request to a listed peer.
+//! A relay's request for the claim of a listed peer, or for the attestation of a listed monitor.
 //!
-//! It is an ordinary claim request with the sender's name, a cookie and a MAC in its padding. A node that
+//! It is an ordinary request with the sender's name, a cookie and a MAC in its padding. A node that
 //! cannot authenticate it answers it like a client's.
 //!
 //! The MAC's key comes from the two signing keys, because the Noise specification reserves a static key for Noise. Release
@@ -18,7 +18,9 @@ use siphasher::sip128::SipHasher24;
 use superblock_chain::Hash;
 use zeroize::Zeroizing;
 
-use super::{CLAIM_REQUEST, Cookie, DatagramRequest, Nonce, Tag, encode_datagram, split_header};
+use super::{
+    ATTESTATION_REQUEST, CLAIM_REQUEST, Cookie, DatagramRequest, Nonce, Tag, encode_datagram, split_header,
+};
 use crate::{
     KeyPair, PublicKey, SigningKey,
     relay::{KeyPrefix, shorten_key},
@@ -32,9 +34,20 @@ const LEGACY_KEY_DOMAIN: &[u8] = b"superblock relay request\0";
 type Mac = [u8; 16];
 const ABSENT_MAC: Mac = [0; 16];
 
+/// What a relay fetches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// As for [`DatagramRequest::Claim`].
+    Claim,
+    /// As for [`DatagramRequest::Attestation`].
+    Attestation,
+}
+
 /// A request that [`PeerAuthenticator::verify_request`] has not checked yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerRequest {
+    /// Selects the type byte.
+    pub subject: Subject,
     /// Echoed in the reply.
     pub tag: Tag,
     /// The root of a [`RelayBatch`](crate::relay::RelayBatch).
@@ -49,13 +62,18 @@ pub struct PeerRequest {
 
 impl PeerRequest {
     /// Returns what [`DatagramRequest::decode`] reads from the same datagram.
-    pub fn to_claim_request(&self) -> DatagramRequest {
-        DatagramRequest::Claim { tag: self.tag, nonce: self.nonce, stripe: None }
+    pub fn to_client_request(&self) -> DatagramRequest {
+        let Self { tag, nonce, .. } = *self;
+        match self.subject {
+            Subject::Claim => DatagramRequest::Claim { tag, nonce, stripe: None },
+            Subject::Attestation => DatagramRequest::Attestation { tag, nonce },
+        }
     }
 
     /// Returns the bytes that precede and determine `legacy_mac`.
     fn encode_fields(&self) -> Vec<u8> {
-        encode_datagram(CLAIM_REQUEST, self.tag, &(self.nonce, MARKER, self.sender, self.cookie))
+        let kind = if self.subject == Subject::Claim { CLAIM_REQUEST } else { ATTESTATION_REQUEST };
+        encode_datagram(kind, self.tag, &(self.nonce, MARKER, self.sender, self.cookie))
     }
 
     /// Returns the bytes that precede and determine `mac`.
@@ -69,17 +87,21 @@ impl PeerRequest {
     pub fn encode(&self) -> Vec<u8> {
         let mut datagram = self.encode_legacy_request();
         datagram.extend(self.mac);
-        datagram.resize(self.to_claim_request().get_minimum_size(), 0);
+        datagram.resize(self.to_client_request().get_minimum_size(), 0);
         datagram
     }
 
     /// Returns `None` for any other datagram, a client's claim request included.
     pub fn decode(datagram: &[u8]) -> Option<Self> {
-        let (CLAIM_REQUEST, tag, fields) = split_header(datagram)? else { return None };
+        let (subject, tag, fields) = match split_header(datagram)? {
+            (CLAIM_REQUEST, tag, fields) => (Subject::Claim, tag, fields),
+            (ATTESTATION_REQUEST, tag, fields) => (Subject::Attestation, tag, fields),
+            _ => return None,
+        };
         let (&nonce, fields) = fields.split_first_chunk()?;
         let (sender, cookie, legacy_mac, mac) = postcard::from_bytes(fields.strip_prefix(&MARKER)?).ok()?;
-        let request = Self { tag, nonce, sender, cookie, legacy_mac, mac };
-        (datagram.len() >= request.to_claim_request().get_minimum_size()).then_some(request)
+        let request = Self { subject, tag, nonce, sender, cookie, legacy_mac, mac };
+        (datagram.len() >= request.to_client_request().get_minimum_size()).then_some(request)
     }
 }
 
@@ -158,9 +180,10 @@ impl PeerAuthenticator {
     }
 
     /// Returns a request to the peer.
-    pub fn create_request(&self, tag: Tag, nonce: Nonce, cookie: Cookie) -> PeerRequest {
+    pub fn create_request(&self, subject: Subject, tag: Tag, nonce: Nonce, cookie: Cookie) -> PeerRequest {
         let sender = shorten_key(&self.key_pair.public_key());
-        let mut request = PeerRequest { tag, nonce, sender, cookie, legacy_mac: ABSENT_MAC, mac: ABSENT_MAC };
+        let mut request =
+            PeerRequest { subject, tag, nonce, sender, cookie, legacy_mac: ABSENT_MAC, mac: ABSENT_MAC };
         if self.has_legacy_machine.load(Relaxed) {
             request.legacy_mac = self.get_legacy_keys().compute_mac(&request.encode_fields());
         }

@@ -103,11 +103,15 @@ fn a_relay_request_names_at_most_32_peers() {
 #[test]
 fn a_peer_request_is_a_claim_request_that_only_its_receiver_authenticates() {
     let genesis = get_genesis_hash();
-    let request =
-        create_authenticator(&genesis, 1, 2).create_request(Tag::default(), [3; 16], Cookie::default());
+    let request = create_authenticator(&genesis, 1, 2).create_request(
+        Subject::Claim,
+        Tag::default(),
+        [3; 16],
+        Cookie::default(),
+    );
     let (datagram, receiver) = (request.encode(), create_authenticator(&genesis, 2, 1));
-    assert_eq!(DatagramRequest::decode(&datagram), Some(request.to_claim_request()));
-    assert_eq!(PeerRequest::decode(&request.to_claim_request().encode()), None);
+    assert_eq!(DatagramRequest::decode(&datagram), Some(request.to_client_request()));
+    assert_eq!(PeerRequest::decode(&request.to_client_request().encode()), None);
     assert_eq!(PeerRequest::decode(&datagram[..datagram.len() - 1]), None);
     for (genesis, local_byte, peer_byte) in
         [(Hash::ZERO, 2, 1), (genesis, 1, 2), (genesis, 3, 1), (genesis, 2, 3)]
@@ -136,8 +140,9 @@ fn a_node_and_a_peer_of_release_0_4_0_authenticate_each_other() {
     let released = decode_as_released(&released_bytes);
     let [first, second] =
         [(1, 2), (2, 1)].map(|(local, peer)| create_authenticator(&get_genesis_hash(), local, peer));
-    let repeat_request =
-        |sender: &PeerAuthenticator| sender.create_request(released.tag, released.nonce, released.cookie);
+    let repeat_request = |sender: &PeerAuthenticator| {
+        sender.create_request(released.subject, released.tag, released.nonce, released.cookie)
+    };
 
     assert!(!first.verify_request(&released));
     assert_eq!(repeat_request(&first).encode()[43..59], [0; 16]);

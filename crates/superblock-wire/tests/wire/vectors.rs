@@ -59,8 +59,12 @@ fn describe_relay_exchange(batch_length: usize) -> Value {
     let claims = [(1, 0, 1), (2, 7, 1), (4, 0, 3)]
         .map(|(byte, version, nonce_count)| sign_root(byte, version, batch.root(), nonce_count));
     let body = encode(&batch.build_reply(batch_length * 2 / 3, [0, 1, 3].into_iter().zip(&claims)));
-    let peer_request =
-        create_authenticator(&get_genesis_hash(), 1, 2).create_request(tag, batch.root(), Cookie::default());
+    let peer_request = create_authenticator(&get_genesis_hash(), 1, 2).create_request(
+        Subject::Claim,
+        tag,
+        batch.root(),
+        Cookie::default(),
+    );
     json!({
         "keys": key_pairs.map(|key_pair| key_pair.format_public_keys()),
         "request": hex::encode(DatagramRequest::Relay { tag, cookie: Cookie::default(), request }.encode()),

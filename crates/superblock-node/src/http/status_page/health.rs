@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use maud::{Markup, html};
 use superblock_chain::ChainView;
+use superblock_wire::PeerAddress;
 
 use super::{
     format::{Severity, format_age, format_count, format_timestamp},
@@ -134,6 +135,13 @@ impl Health {
             self.messages.push(format!(
                 "{silent_count} of {} listed peers do not answer by UDP, so this node cannot relay their claims.",
                 list.peers.len()
+            ));
+        }
+        for (PeerAddress { host, port, .. }, _) in
+            list.monitors.iter().filter(|monitor| monitor.1 == Some(false))
+        {
+            self.messages.push(format!(
+                "The monitor at {host}:{port} does not answer, so this node cannot relay its attestations."
             ));
         }
     }

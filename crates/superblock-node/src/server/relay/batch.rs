@@ -4,12 +4,13 @@ use std::{net::IpAddr, sync::Arc};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_wire::{
-    TipSource,
-    datagram::SignedClaim,
+    RelayedAttestations, Response, TipSource,
+    datagram::{SignedClaim, Subject},
+    encode,
     relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayedClaims, shorten_key},
 };
 
-use super::QueuedRequest;
+use super::{QueuedRequest, Statement};
 use crate::server::{Server, source::NodeSource};
 
 /// For each position in a request, the index of its signer in the batch.
@@ -19,13 +20,14 @@ type SignerIndexes = [Option<u16>; MAXIMUM_RELAYED_PEERS];
 pub(in crate::server) struct Answer {
     tree: Arc<RelayBatch>,
     /// By signer.
-    claims: Arc<Vec<Option<Arc<SignedClaim>>>>,
+    claims: Arc<Vec<Option<Arc<Statement>>>>,
+    subject: Subject,
     leaf_index: usize,
     signers: SignerIndexes,
 }
 
 impl Answer {
-    fn list_claims(&self) -> impl Iterator<Item = (usize, &SignedClaim)> {
+    fn list_claims(&self) -> impl Iterator<Item = (usize, &Statement)> {
         let signers = self.signers.iter().enumerate();
         signers.filter_map(|(position, signer)| {
             Some((position, self.claims[usize::from((*signer)?)].as_deref()?))
@@ -38,8 +40,30 @@ impl Answer {
             .any(|(_, signed)| signed.get_unverified_claim().0.tip.header.height.abs_diff(height) == 1)
     }
 
-    pub(in crate::server) fn build_reply(&self) -> RelayedClaims {
-        self.tree.build_reply(self.leaf_index, self.list_claims())
+    fn build_claims(&self) -> RelayedClaims {
+        let claims = self.list_claims().filter_map(|(position, signed)| Some((position, signed.as_claim()?)));
+        self.tree.build_reply(self.leaf_index, claims)
+    }
+
+    fn build_attestations(&self) -> RelayedAttestations {
+        let attestations =
+            self.list_claims().filter_map(|(position, signed)| Some((position, signed.as_attestation()?)));
+        self.tree.build_attestation_reply(self.leaf_index, attestations)
+    }
+
+    /// Returns the body of the reply to a datagram.
+    pub(super) fn encode_body(&self) -> Vec<u8> {
+        match self.subject {
+            Subject::Claim => encode(&self.build_claims()),
+            Subject::Attestation => encode(&self.build_attestations()),
+        }
+    }
+
+    pub(super) fn build_response(&self) -> Response {
+        match self.subject {
+            Subject::Claim => Response::RelayedClaims(self.build_claims()),
+            Subject::Attestation => Response::Attestations(self.build_attestations()),
+        }
     }
 }
 
@@ -56,7 +80,7 @@ impl OpenRequest {
     }
 }
 
-/// Asks each named peer once, and answers each request as soon as none of its peers is awaited.
+/// Asks each named peer and monitor once, and answers each request as soon as none that it names is awaited.
 pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, QueuedRequest)>) {
     let (relay, metrics) = (&server.relay, server.metrics.relay());
     let nonces = Vec::from_iter(requests.iter().map(|(_, queued)| queued.request.nonce));
@@ -64,18 +88,22 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
     let (root, peers) = (tree.root(), directory.get_peers());
     metrics.batch_count.inc();
 
-    // The signers are the directory's peers, and then the local node.
+    // The signers are the directory's peers, and then the local node with its claim and with its attestation.
     let local_prefix = shorten_key(&server.key_pair.public_key());
-    let find_signer = |prefix: &_| match *prefix == local_prefix {
-        true => peers.len().try_into().ok(),
-        false => directory.find_index(prefix)?.try_into().ok(),
+    let find_signer = |prefix: &_, subject| match *prefix == local_prefix {
+        true => (peers.len() + subject as usize).try_into().ok(),
+        false => directory
+            .find_index(prefix)
+            .filter(|index| peers[*index].get_subject() == subject)?
+            .try_into()
+            .ok(),
     };
     let requests = requests.into_iter().enumerate().map(|(leaf_index, (source, queued))| {
         let signers =
-            std::array::from_fn(|position| queued.request.peers.get(position).and_then(find_signer));
+            std::array::from_fn(|position| find_signer(queued.request.peers.get(position)?, queued.subject));
         OpenRequest { source, queued, leaf_index, signers }
     });
-    let (mut requests, mut is_named) = (Vec::from_iter(requests), vec![false; peers.len() + 1]);
+    let (mut requests, mut is_named) = (Vec::from_iter(requests), vec![false; peers.len() + 2]);
     requests.iter().flat_map(OpenRequest::list_signers).for_each(|signer| is_named[signer] = true);
 
     let (mut is_awaited, mut fetches) = (vec![false; is_named.len()], FuturesUnordered::new());
@@ -85,28 +113,43 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
         fetches.push(async move { (signer, peer.fetch_claim(server, root).await) });
     }
     let mut claims = Arc::new(vec![None; is_named.len()]);
-    let (local_claim, details) = NodeSource::load(&server).get_claim();
+    let local_source = NodeSource::load(&server);
+    let (local_claim, details) = local_source.get_claim();
     if is_named[peers.len()] {
         let mut signed =
             SignedClaim::sign_batch(&server.genesis_hash, &server.key_pair, local_claim, details, &[root]);
-        Arc::make_mut(&mut claims)[peers.len()] = signed.pop().map(Arc::new);
+        Arc::make_mut(&mut claims)[peers.len()] = signed.pop().map(Statement::Claim).map(Arc::new);
     }
+    if is_named[peers.len() + 1]
+        && let Some(attestation) = local_source.build_attestation()
+    {
+        let signed = attestation.sign(&server.genesis_hash, &server.key_pair, &root);
+        Arc::make_mut(&mut claims)[peers.len() + 1] = Some(Arc::new(Statement::Attestation(signed)));
+    }
+    drop(local_source);
     loop {
         for request in
             requests.extract_if(.., |request| !request.list_signers().any(|signer| is_awaited[signer]))
         {
             let OpenRequest { source, queued, leaf_index, signers } = request;
-            let answer = Answer { tree: tree.clone(), claims: claims.clone(), leaf_index, signers };
+            let answer = Answer {
+                tree: tree.clone(),
+                claims: claims.clone(),
+                subject: queued.subject,
+                leaf_index,
+                signers,
+            };
             // While a block propagates, another batch costs less than the round trips in which the client would find a
             // source for the new tip and ask the other peers again.
-            if queued.queued_at.elapsed() < server.limits.relay_timeout * 3 / 4
+            if queued.subject == Subject::Claim
+                && queued.queued_at.elapsed() < server.limits.relay_timeout * 3 / 4
                 && answer.has_adjacent_claim(local_claim.tip.header.height)
             {
                 relay.queue.lock().repeat_request(source, queued);
                 relay.queue_changes.notify_one();
                 continue;
             }
-            metrics.record_answer(queued.request.peers.len(), answer.list_claims().count());
+            metrics.record_answer(queued.subject, queued.request.peers.len(), answer.list_claims().count());
             relay.queue.lock().record_answer(source);
             queued.recipient.deliver_answer(&server.scheduler, source, answer);
         }

@@ -1,16 +1,19 @@
-//! The listed peers, which are the only ones that the relay asks or gives priority.
+//! The listed peers, monitors and entries, which are the only ones that the relay asks or gives priority.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_wire::{
-    PeerAddress, PublicKey,
+    PublicKey,
     relay::{KeyPrefix, shorten_key},
 };
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::{Relay, machine::Machine, peer::Peer};
-use crate::server::{ListStatus, Server};
+use crate::{
+    peer_list::{ActiveList, Role},
+    server::{ListStatus, Server},
+};
 
 /// The time between two checks of the list. Each also probes at most one machine.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,8 +22,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Directory {
-    addresses: Arc<Vec<PeerAddress>>,
-    /// Whether `addresses` has the local key. Only then do wallets ask this node, and peers open links for it.
+    list: Arc<ActiveList>,
+    /// Whether `list` has the local key, in any role. Only then do wallets ask this node, and peers open links for it.
     is_listed: bool,
     /// The sorted key prefixes of `peers`.
     prefixes: Vec<u64>,
@@ -30,6 +33,10 @@ pub(super) struct Directory {
 impl Directory {
     pub(super) fn get_peers(&self) -> &[Arc<Peer>] {
         &self.peers
+    }
+
+    fn list_role(&self, role: Role) -> impl Iterator<Item = &Arc<Peer>> {
+        self.peers.iter().filter(move |peer| peer.role == role)
     }
 
     pub(super) fn find_index(&self, prefix: &KeyPrefix) -> Option<usize> {
@@ -51,40 +58,44 @@ impl Directory {
 impl Relay {
     pub(in crate::server) fn get_list_status(&self, local_key: PublicKey) -> ListStatus {
         let directory = self.directory.load();
-        let peers = directory.peers.iter().map(|peer| {
+        let describe_peer = |peer: &Arc<Peer>| {
             let has_signing_key = peer.addresses.iter().any(|address| address.signing_key.is_some());
             (
                 peer.addresses[0].clone(),
                 (directory.is_listed && has_signing_key).then(|| peer.is_responsive()),
             )
-        });
-        ListStatus { local_key: Some(local_key), has_local_key: directory.is_listed, peers: peers.collect() }
+        };
+        let [peers, monitors] =
+            [Role::Peer, Role::Monitor].map(|role| directory.list_role(role).map(describe_peer).collect());
+        ListStatus { local_key: Some(local_key), has_local_key: directory.is_listed, peers, monitors }
     }
 }
 
 /// Adopts a changed list. A peer with unchanged addresses keeps its sockets and its state.
 fn update_directory(server: &Server) {
-    let (previous, addresses) =
-        (server.relay.directory.load(), server.node.peer_list().get_active_list().peers.clone());
-    if Arc::ptr_eq(&previous.addresses, &addresses) {
+    let (previous, list) = (server.relay.directory.load(), server.node.peer_list().get_active_list());
+    if Arc::ptr_eq(&previous.list, &list) {
         return;
     }
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for address in addresses.iter() {
-        groups.entry(address.key).or_default().push(address.clone());
+    let mut groups = BTreeMap::new();
+    for (role, address) in list.list_addresses() {
+        groups.entry(address.key).or_insert((role, Vec::new())).1.push(address.clone());
     }
     let is_listed = groups.remove(&server.key_pair.public_key()).is_some();
-    let peers = groups.into_iter().map(|(key, addresses)| {
+    let peers = groups.into_iter().map(|(key, (role, addresses))| {
         let prefix = shorten_key(&key);
-        let unchanged_peer = previous.find_peer(&prefix).filter(|peer| peer.addresses == addresses).cloned();
-        let peer = unchanged_peer.unwrap_or_else(|| Arc::new(Peer::new(server, key, addresses)));
+        let unchanged_peer = previous
+            .find_peer(&prefix)
+            .filter(|peer| peer.role == role && peer.addresses == addresses)
+            .cloned();
+        let peer = unchanged_peer.unwrap_or_else(|| Arc::new(Peer::new(server, key, role, addresses)));
         if is_listed {
             peer.open_machines(&server.relay);
         }
         (u64::from_be_bytes(prefix), peer)
     });
     let (prefixes, peers) = peers.unzip();
-    server.relay.directory.store(Arc::new(Directory { addresses, is_listed, prefixes, peers }));
+    server.relay.directory.store(Arc::new(Directory { list, is_listed, prefixes, peers }));
 }
 
 /// Adopts the node's list at once. The result follows its changes, and probes idle machines, so that their links
@@ -100,10 +111,12 @@ pub(in crate::server) fn maintain_directory(server: Arc<Server>) -> impl Future<
                 _ = ticks.tick() => update_directory(server),
             }
             let (directory, metrics) = (server.relay.directory.load(), server.metrics.relay());
-            metrics.peer_count.set(directory.peers.len() as i64);
-            metrics
-                .unresponsive_count
-                .set(directory.peers.iter().filter(|peer| !peer.is_responsive()).count() as i64);
+            let count_unresponsive =
+                |role| directory.list_role(role).filter(|peer| !peer.is_responsive()).count() as i64;
+            metrics.peer_count.set(directory.list_role(Role::Peer).count() as i64);
+            metrics.unresponsive_count.set(count_unresponsive(Role::Peer));
+            metrics.monitor_count.set(directory.list_role(Role::Monitor).count() as i64);
+            metrics.unresponsive_monitor_count.set(count_unresponsive(Role::Monitor));
             if let Some((peer, machine)) = directory.select_probe_target() {
                 metrics.probe_count.inc();
                 probes

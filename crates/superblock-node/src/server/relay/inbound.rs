@@ -88,7 +88,7 @@ impl InboundLinks {
 
     /// Signs the root by itself, so that the claim has no path for every client of the batch to receive.
     fn build_reply(&self, address: SocketAddr, request: &PeerRequest) -> Vec<u8> {
-        let (source, requests) = (NodeSource::load(&self.server), [(address, request.to_claim_request())]);
+        let (source, requests) = (NodeSource::load(&self.server), [(address, request.to_client_request())]);
         let mut datagram = Vec::new();
         self.responder
             .respond(&source, self.start_time.elapsed(), &requests, |_, reply| datagram = reply.encode());

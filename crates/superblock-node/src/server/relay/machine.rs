@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use superblock_net::dial;
 use superblock_wire::{
     Claim, ClaimDetails,
-    datagram::{Cookie, DatagramReply, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, SignedClaim, Tag},
+    datagram::{Cookie, DatagramReply, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, Subject, Tag},
 };
 use tokio::{
     net::UdpSocket,
@@ -24,7 +24,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::rate_limit::RateLimit;
+use super::{Statement, rate_limit::RateLimit};
 
 /// The retransmission timeout before the first answer.
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(80);
@@ -33,7 +33,7 @@ const TIMEOUT_MARGIN: Duration = Duration::from_millis(20);
 /// Machines with this many consecutive timeouts are asked in turn.
 const MAXIMUM_TIMEOUT_COUNT: u8 = 2;
 
-type ReplySenders = Mutex<HashMap<Tag, oneshot::Sender<(SignedClaim, Cookie)>>>;
+type ReplySenders = Mutex<HashMap<Tag, oneshot::Sender<(Statement, Cookie)>>>;
 
 #[derive(Default)]
 struct MachineState {
@@ -143,6 +143,15 @@ impl Machine {
         )
     }
 
+    /// Returns another socket that is connected to this machine.
+    pub(super) fn open_socket(&self) -> io::Result<UdpSocket> {
+        connect_socket(self.address, self.source_ip)
+    }
+
+    pub(super) fn record_request(&self) {
+        self.state.lock().request_time = Some(Instant::now());
+    }
+
     pub(super) fn get_request_time(&self) -> Option<Instant> {
         self.state.lock().request_time
     }
@@ -157,24 +166,24 @@ impl Machine {
         state.timeout_count = MAXIMUM_TIMEOUT_COUNT.min(state.timeout_count + 1);
     }
 
-    /// Sends one datagram. If it is lost, or its reply fails `verify_claim`, this never completes. A reply that repeats
-    /// the last claim is not verified: each client does that, and the relay only has to avoid a misconfigured machine.
-    pub(super) async fn request_claim(
+    /// Sends one datagram. If it is lost, or its reply fails `verify_statement`, this never completes. That function
+    /// also learns whether the reply repeats the claim of the last accepted one.
+    pub(super) async fn request_statement(
         &self,
         authenticator: &PeerAuthenticator,
+        subject: Subject,
         nonce: Nonce,
-        verify_claim: impl Fn(&SignedClaim) -> bool,
-    ) -> SignedClaim {
+        verify_statement: impl Fn(&Statement, bool) -> bool,
+    ) -> Statement {
         let (tag, start_time) = (Tag { session: rand::random(), request: rand::random() }, Instant::now());
         let (sender, receiver) = oneshot::channel();
         self.reply_senders.lock().retain(|_, sender| !sender.is_closed());
         self.reply_senders.lock().insert(tag, sender);
-        self.state.lock().request_time = Some(start_time);
-        let request = authenticator.create_request(tag, nonce, self.state.lock().cookie);
+        let request = authenticator.create_request(subject, tag, nonce, self.state.lock().cookie);
         self.send_datagram(&request.encode()).await;
-        let is_accepted = |(signed, _): &(SignedClaim, Cookie)| {
+        let is_accepted = |(signed, _): &(Statement, Cookie)| {
             let is_repeated = self.state.lock().last_claim == Some(signed.get_unverified_claim());
-            is_repeated || verify_claim(signed)
+            signed.get_subject() == subject && verify_statement(signed, is_repeated)
         };
         let Some((signed, cookie)) = receiver.await.ok().filter(is_accepted) else {
             return std::future::pending().await;
@@ -197,8 +206,8 @@ async fn read_replies(socket: Arc<UdpSocket>, reply_senders: Arc<ReplySenders>) 
     loop {
         limit.wait_for_token().await;
         if let Ok(length) = socket.recv(&mut buffer).await
-            && let Some(DatagramReply::Claim { tag, signed, cookie, .. }) =
-                DatagramReply::decode(&buffer[..length])
+            && let Some((tag, signed, cookie)) =
+                DatagramReply::decode(&buffer[..length]).and_then(Statement::from_reply)
             && let Some(sender) = reply_senders.lock().remove(&tag)
         {
             sender.send((signed, cookie)).ok();

@@ -4,6 +4,7 @@ use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
+use superblock_wire::datagram::Subject;
 
 /// [`Self::register`] describes the fields.
 #[derive(Default)]
@@ -11,6 +12,8 @@ pub(in crate::server) struct RelayMetrics {
     answer_count: Counter,
     claim_count: Counter,
     omission_count: Counter,
+    attestation_count: Counter,
+    omitted_attestation_count: Counter,
     pub(super) batch_count: Counter,
     pub(super) probe_count: Counter,
     pub(super) sent_count: Counter,
@@ -20,6 +23,8 @@ pub(in crate::server) struct RelayMetrics {
     pub(super) link_count: Counter,
     pub(super) peer_count: Gauge,
     pub(super) unresponsive_count: Gauge,
+    pub(super) monitor_count: Gauge,
+    pub(super) unresponsive_monitor_count: Gauge,
 }
 
 impl RelayMetrics {
@@ -29,6 +34,12 @@ impl RelayMetrics {
             ("answers", &self.answer_count, "Clients' relay requests that were answered"),
             ("forwarded_claims", &self.claim_count, "Claims in those answers"),
             ("omitted_claims", &self.omission_count, "Named peers whose claim an answer lacked"),
+            ("forwarded_attestations", &self.attestation_count, "Attestations in those answers"),
+            (
+                "omitted_attestations",
+                &self.omitted_attestation_count,
+                "Named monitors whose attestation an answer lacked",
+            ),
             ("batches", &self.batch_count, "Started batches"),
             ("probes", &self.probe_count, "Probes of idle machines"),
             ("sent_requests", &self.sent_count, "Requests to peers, probes and retransmissions included"),
@@ -48,20 +59,30 @@ impl RelayMetrics {
             registry.register(name, help, metric.clone());
         }
         for (name, metric, help) in [
-            ("peers", &self.peer_count, "Other keys in the list"),
+            ("peers", &self.peer_count, "Other peers in the list"),
             (
                 "unresponsive_peers",
                 &self.unresponsive_count,
                 "Listed peers that lack a signing key, or whose last request timed out",
+            ),
+            ("monitors", &self.monitor_count, "Other monitors in the list"),
+            (
+                "unresponsive_monitors",
+                &self.unresponsive_monitor_count,
+                "Listed monitors whose last request timed out",
             ),
         ] {
             registry.register(name, help, metric.clone());
         }
     }
 
-    pub(super) fn record_answer(&self, named_count: usize, claim_count: usize) {
+    pub(super) fn record_answer(&self, subject: Subject, named_count: usize, forwarded_count: usize) {
+        let (forwarded, omitted) = match subject {
+            Subject::Claim => (&self.claim_count, &self.omission_count),
+            Subject::Attestation => (&self.attestation_count, &self.omitted_attestation_count),
+        };
         self.answer_count.inc();
-        self.claim_count.inc_by(claim_count as u64);
-        self.omission_count.inc_by((named_count - claim_count) as u64);
+        forwarded.inc_by(forwarded_count as u64);
+        omitted.inc_by((named_count - forwarded_count) as u64);
     }
 }

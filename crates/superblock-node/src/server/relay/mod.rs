@@ -1,4 +1,4 @@
-//! Relayed claims: the node fetches the claims of listed peers for many clients at once.
+//! The relay: the node fetches the claims of listed peers, and the attestations of listed monitors, for many clients at once.
 //!
 //! A client's request and its answer are jobs of the scheduler. The traffic between nodes is not: its tasks run between
 //! two turns of a worker, on sockets that no client's datagram reaches. See `journal/relay-carrier.md`.
@@ -6,20 +6,22 @@
 mod batch;
 mod directory;
 mod inbound;
+mod listed_machine;
 mod machine;
 mod metrics;
 mod peer;
 mod queue;
 mod rate_limit;
+mod statement;
 
 use std::{net::IpAddr, sync::Arc};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use superblock_wire::{
-    datagram::Tag,
-    encode,
-    relay::{MAXIMUM_RELAY_BATCH_LENGTH, RelayRequest, RelayedClaims},
+    Response,
+    datagram::{Subject, Tag},
+    relay::{MAXIMUM_RELAY_BATCH_LENGTH, RelayRequest},
 };
 use tokio::{
     sync::{Notify, Semaphore, oneshot},
@@ -33,6 +35,10 @@ use self::{
     queue::RequestQueue,
 };
 pub(super) use self::{directory::maintain_directory, inbound::InboundLinks, metrics::RelayMetrics};
+pub(crate) use self::{
+    listed_machine::{ListedMachine, ListedMachines},
+    statement::Statement,
+};
 use super::{
     Server,
     datagram_socket::ReplyPath,
@@ -48,6 +54,7 @@ enum Recipient {
 
 /// A request that waits for a batch.
 struct QueuedRequest {
+    subject: Subject,
     request: RelayRequest,
     recipient: Recipient,
     queued_at: Instant,
@@ -79,22 +86,34 @@ impl Relay {
     pub(super) fn queue_datagram(
         &self,
         source: IpAddr,
+        subject: Subject,
         request: RelayRequest,
         tag: Tag,
         path: ReplyPath,
     ) -> bool {
-        self.queue_request(source, request, Recipient::Datagram(tag, path))
+        self.queue_request(source, subject, request, Recipient::Datagram(tag, path))
     }
 
     /// Returns `None` if the relay is full.
-    pub(super) async fn fetch_claims(&self, source: IpAddr, request: RelayRequest) -> Option<RelayedClaims> {
+    pub(super) async fn fetch_response(
+        &self,
+        source: IpAddr,
+        subject: Subject,
+        request: RelayRequest,
+    ) -> Option<Response> {
         let (sender, receiver) = oneshot::channel();
-        self.queue_request(source, request, Recipient::Connection(sender));
-        Some(receiver.await.ok()?.build_reply())
+        self.queue_request(source, subject, request, Recipient::Connection(sender));
+        Some(receiver.await.ok()?.build_response())
     }
 
-    fn queue_request(&self, source: IpAddr, request: RelayRequest, recipient: Recipient) -> bool {
-        let queued = QueuedRequest { request, recipient, queued_at: Instant::now() };
+    fn queue_request(
+        &self,
+        source: IpAddr,
+        subject: Subject,
+        request: RelayRequest,
+        recipient: Recipient,
+    ) -> bool {
+        let queued = QueuedRequest { subject, request, recipient, queued_at: Instant::now() };
         let length = self.queue.lock().push_request(source, queued);
         if matches!(length, Some(1 | MAXIMUM_RELAY_BATCH_LENGTH)) {
             self.queue_changes.notify_one();
@@ -108,7 +127,7 @@ impl Recipient {
     fn deliver_answer(self, scheduler: &Scheduler, source: IpAddr, answer: Answer) {
         match self {
             Self::Datagram(tag, path) => {
-                let build_body = Box::new(move || encode(&answer.build_reply()));
+                let build_body = Box::new(move || answer.encode_body());
                 scheduler.queue_reply(source, DeferredReply { tag, path, build_body });
             }
             Self::Connection(sender) => drop(sender.send(answer)),

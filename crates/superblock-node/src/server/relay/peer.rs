@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use superblock_net::dial;
 use superblock_wire::{
     PeerAddress, PublicKey, SigningKey,
-    datagram::{Nonce, PeerAuthenticator, SignedClaim},
+    datagram::{Nonce, PeerAuthenticator, Subject},
 };
 use tokio::{
     sync::{Semaphore, watch},
@@ -19,8 +19,8 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-use super::{Relay, inbound::LinkSet, machine::Machine, rate_limit::RateLimit};
-use crate::server::Server;
+use super::{Relay, Statement, inbound::LinkSet, machine::Machine, rate_limit::RateLimit};
+use crate::{peer_list::Role, server::Server};
 
 /// The least time before the first retransmission. It doubles with each one.
 const MINIMUM_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -29,7 +29,8 @@ const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Peer {
     key: PublicKey,
-    /// Without it, no claim can be verified, so the peer is never asked.
+    pub role: Role,
+    /// Without it, no statement can be verified, so the peer is never asked. That of an entry is not kept.
     signing_key: Option<SigningKey>,
     pub addresses: Vec<PeerAddress>,
     pub authenticator: Arc<PeerAuthenticator>,
@@ -53,11 +54,12 @@ struct Outcomes {
 }
 
 impl Peer {
-    pub(super) fn new(server: &Server, key: PublicKey, addresses: Vec<PeerAddress>) -> Self {
+    pub(super) fn new(server: &Server, key: PublicKey, role: Role, addresses: Vec<PeerAddress>) -> Self {
         let signing_key = addresses.iter().find_map(|address| address.signing_key);
         Self {
             key,
-            signing_key,
+            role,
+            signing_key: signing_key.filter(|_| role != Role::Entry),
             machines: OnceLock::new(),
             addresses,
             authenticator: Arc::new(PeerAuthenticator::new(
@@ -90,7 +92,12 @@ impl Peer {
         });
     }
 
-    /// Returns whether a batch should wait for this peer's claim.
+    /// Returns what the relay fetches from it. An entry only sends requests.
+    pub(super) fn get_subject(&self) -> Subject {
+        if self.role == Role::Monitor { Subject::Attestation } else { Subject::Claim }
+    }
+
+    /// Returns whether a batch should wait for this peer's statement.
     pub(super) fn is_responsive(&self) -> bool {
         let outcomes = self.outcomes.lock();
         self.signing_key.is_some() && outcomes.answered >= outcomes.timed_out
@@ -104,22 +111,31 @@ impl Peer {
             .flat_map(|machines| machines.borrow().clone())
     }
 
-    /// Sends one datagram to `machine`. This completes only with a claim that verifies.
-    async fn request_claim(
+    /// Sends one datagram to `machine`. This completes only with a statement that verifies. If it `is_relayed`, one that
+    /// repeats the last claim is not verified: each client does that, and the relay only has to avoid a misconfigured machine.
+    /// Other requests are a monitor's, and do not replace the relay's probes.
+    pub(super) async fn request_statement(
         &self,
         server: &Server,
         machine: Arc<Machine>,
         nonce: Nonce,
-    ) -> (Arc<Machine>, SignedClaim) {
+        is_relayed: bool,
+    ) -> (Arc<Machine>, Statement) {
         let metrics = server.metrics.relay();
-        let verify_claim = |signed: &SignedClaim| {
-            let claim =
-                self.signing_key.and_then(|key| signed.verify(&server.genesis_hash, &self.key, &key, &nonce));
-            metrics.invalid_claim_count.inc_by(claim.is_none().into());
-            claim.is_some()
+        let verify_statement = |signed: &Statement, is_repeated| {
+            let is_valid = (is_relayed && is_repeated)
+                || self
+                    .signing_key
+                    .is_some_and(|key| signed.verify(&server.genesis_hash, &self.key, &key, &nonce));
+            metrics.invalid_claim_count.inc_by((!is_valid).into());
+            is_valid
         };
-        metrics.sent_count.inc();
-        let signed = machine.request_claim(&self.authenticator, nonce, verify_claim).await;
+        if is_relayed {
+            metrics.sent_count.inc();
+            machine.record_request();
+        }
+        let signed =
+            machine.request_statement(&self.authenticator, self.get_subject(), nonce, verify_statement).await;
         (machine, signed)
     }
 
@@ -130,7 +146,7 @@ impl Peer {
         server: &Server,
         nonce: Nonce,
         mut first_machine: Option<Arc<Machine>>,
-    ) -> Option<(Arc<Machine>, SignedClaim)> {
+    ) -> Option<(Arc<Machine>, Statement)> {
         self.open_machines(&server.relay);
         let (start_time, mut minimum_delay) = (Instant::now(), MINIMUM_RETRY_DELAY);
         let (deadline, mut requests) = (start_time + server.limits.relay_timeout, FuturesUnordered::new());
@@ -142,7 +158,7 @@ impl Peer {
             if let Some(machine) = &machine {
                 delay = delay.max(machine.get_retransmission_timeout());
                 server.metrics.relay().retransmission_count.inc_by((!requests.is_empty()).into());
-                requests.push(self.request_claim(server, machine.clone(), nonce));
+                requests.push(self.request_statement(server, machine.clone(), nonce, true));
             }
             minimum_delay *= 2;
             let retry_time =
@@ -161,11 +177,11 @@ impl Peer {
         None
     }
 
-    /// Returns the peer's claim for `nonce`. After an unready answer, its other machines get one retransmission
+    /// Returns the peer's statement for `nonce`. After an unready answer, its other machines get one retransmission
     /// timeout, and at least a sixteenth of the relay timeout, so that a draining machine does not hide a ready one.
-    pub(super) async fn fetch_claim(&self, server: &Server, nonce: Nonce) -> Option<SignedClaim> {
+    pub(super) async fn fetch_claim(&self, server: &Server, nonce: Nonce) -> Option<Statement> {
         let deadline = Instant::now() + server.limits.relay_timeout;
-        let is_ready = |signed: &SignedClaim| signed.get_unverified_claim().0.is_ready;
+        let is_ready = |signed: &Statement| signed.get_unverified_claim().0.is_ready;
         let (first_machine, first_claim) = self.fetch_first_claim(server, nonce, None).await?;
         if is_ready(&first_claim) {
             return Some(first_claim);
@@ -176,7 +192,7 @@ impl Peer {
             replicas.iter().map(|machine| machine.get_retransmission_timeout()).max().unwrap_or_default();
         let deadline = deadline.min(Instant::now() + delay.max(server.limits.relay_timeout / 16));
         let mut requests = FuturesUnordered::from_iter(
-            replicas.into_iter().map(|machine| self.request_claim(server, machine, nonce)),
+            replicas.into_iter().map(|machine| self.request_statement(server, machine, nonce, true)),
         );
         while let Ok(Some((_, claim))) = timeout_at(deadline, requests.next()).await {
             if is_ready(&claim) {

@@ -177,7 +177,10 @@ impl Scheduler {
             return true;
         }
         let is_relayed = class == Class::Admitted
-            && matches!(jobs[0].work, Work::Datagram((DatagramRequest::Relay { .. }, _)));
+            && matches!(
+                jobs[0].work,
+                Work::Datagram((DatagramRequest::Relay { .. } | DatagramRequest::Attest { .. }, _))
+            );
         let is_connection = matches!(jobs[0].work, Work::Connection(_));
         let start_time = (!is_relayed).then(ThreadTime::now);
         let sources = Vec::from_iter(jobs.iter().map(|job| job.source));

@@ -22,7 +22,7 @@ use std::{
 
 use parking_lot::Mutex;
 use socket2::SockRef;
-use superblock_wire::datagram::CLAIM_REQUEST;
+use superblock_wire::datagram::COOKIELESS_REQUESTS;
 use tokio::{sync::Notify, time::timeout};
 
 use self::sampling::{FILTER_INTERVAL, IntervalCounts, PacketKind, SourceFilter, convert_invalid_counts};
@@ -53,11 +53,11 @@ impl SocketLoad {
 
     /// Records a `datagram` that is malformed or has an invalid cookie.
     pub(super) fn record_invalid(&self, source: IpAddr, datagram: &[u8]) {
-        let is_claim = datagram.first() == Some(&CLAIM_REQUEST);
+        let is_claim = datagram.first().is_some_and(|kind| COOKIELESS_REQUESTS.contains(kind));
         self.record_packet(if is_claim { PacketKind::Claim } else { PacketKind::Data }, source);
     }
 
-    /// Records a claim request that follows a loss.
+    /// Records a request without a cookie that follows a loss.
     pub(super) fn record_priority_claim(&self, source: IpAddr) {
         *self.priority_counts.lock().entry(source).or_default() += 1;
     }

@@ -9,7 +9,7 @@ use nix::libc::{
 };
 use socket2::SockFilter;
 use superblock_net::dial::PRIORITY_SEGMENT_BYTES;
-use superblock_wire::datagram::{CLAIM_REQUEST, LOSS_BIT};
+use superblock_wire::datagram::{COOKIELESS_REQUESTS, LOSS_BIT};
 
 use super::sampling::{PRIORITY_SHIFT, PacketKind, SourceFilter};
 
@@ -34,20 +34,24 @@ fn skip_unless(condition: u32, value: u32, count: u8) -> SockFilter {
 
 /// Returns a program that applies to each packet the one of `filters` that has its kind, and passes all others.
 pub(super) fn build_program(filters: &[SourceFilter]) -> Vec<SockFilter> {
-    let skip_one_if = |condition: u32, value| SockFilter::new((BPF_JMP | condition) as u16, 1, 0, value);
+    // A request without a cookie skips the other comparisons and one more instruction.
+    let comparisons = (1..=COOKIELESS_REQUESTS.len() as u8).rev().zip(COOKIELESS_REQUESTS);
+    let comparisons =
+        comparisons.map(|(count, kind)| SockFilter::new((BPF_JMP | BPF_JEQ) as u16, count, 0, kind.into()));
     let mut program = Vec::new();
     for filter in filters {
+        // A packet of the filter's kind skips the jump over the sampler.
         let (offset, test) = match filter.kind {
-            PacketKind::Claim => (UDP_PAYLOAD_OFFSET, skip_one_if(BPF_JEQ, CLAIM_REQUEST.into())),
-            PacketKind::Data => (UDP_PAYLOAD_OFFSET, skip_unless(BPF_JEQ, CLAIM_REQUEST.into(), 1)),
-            PacketKind::Syn => (TCP_FLAGS_OFFSET, skip_unless(BPF_JSET, TCP_ACK_OR_RST, 1)),
+            PacketKind::Claim => (UDP_PAYLOAD_OFFSET, comparisons.clone().collect()),
+            PacketKind::Data => {
+                (UDP_PAYLOAD_OFFSET, comparisons.clone().chain([encode(BPF_JMP | BPF_JA, 1)]).collect())
+            }
+            PacketKind::Syn => (TCP_FLAGS_OFFSET, vec![skip_unless(BPF_JSET, TCP_ACK_OR_RST, 1)]),
         };
         let sampler = Vec::from_iter(build_random_draw(filter.kind).into_iter().chain(build_sampler(filter)));
-        program.extend([
-            encode(BPF_LD | BPF_ABS | BPF_B, offset),
-            test,
-            encode(BPF_JMP | BPF_JA, sampler.len() as u32),
-        ]);
+        program.push(encode(BPF_LD | BPF_ABS | BPF_B, offset));
+        program.extend(test);
+        program.push(encode(BPF_JMP | BPF_JA, sampler.len() as u32));
         program.extend(sampler);
     }
     program.push(encode(BPF_RET, u32::MAX));

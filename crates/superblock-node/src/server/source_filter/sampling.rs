@@ -20,7 +20,7 @@ pub(super) const PRIORITY_SHIFT: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PacketKind {
-    /// Claim requests are sampled by themselves, because a phone that hears no honest claim can adopt a fork, and one
+    /// Claim requests, with the others that need no cookie, are sampled by themselves, because a phone that hears no honest claim can adopt a fork, and one
     /// whose audit is delayed only waits.
     Claim,
     /// All other datagrams.

@@ -186,7 +186,9 @@ mod kernel {
 
     #[test]
     fn the_claim_requests_of_a_source_and_its_other_datagrams_are_sampled_separately() {
-        for (claim_probability, dropped, expected) in [(1.0, 0, CLAIM_REQUEST), (0.0, CLAIM_REQUEST, 0)] {
+        let cases =
+            superblock_wire::datagram::COOKIELESS_REQUESTS.map(|kind| [(1.0, 0, kind), (0.0, kind, 0)]);
+        for (claim_probability, dropped, expected) in cases.concat() {
             let [sender, receiver] = [0; 2].map(|port| UdpSocket::bind(("127.0.0.2", port)).unwrap());
             let filters =
                 [(PacketKind::Claim, claim_probability), (PacketKind::Data, 1.0 - claim_probability)]
@@ -203,7 +205,7 @@ mod kernel {
 
     #[test]
     fn a_claim_request_that_follows_a_loss_passes_a_filter_that_drops_most_others() {
-        use superblock_wire::datagram::LOSS_BIT;
+        use superblock_wire::datagram::{CLAIM_REQUEST, LOSS_BIT};
         let [sender, receiver] = [0; 2].map(|port| UdpSocket::bind(("127.0.0.2", port)).unwrap());
         attach_filters((&receiver).into(), &[create_filter(PacketKind::Claim, "127.0.0.2", 0.004)]).unwrap();
         receiver.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
@@ -220,7 +222,7 @@ mod kernel {
 
     #[test]
     fn a_source_with_a_priority_shift_of_zero_has_no_priority_packets() {
-        use superblock_wire::datagram::LOSS_BIT;
+        use superblock_wire::datagram::{CLAIM_REQUEST, LOSS_BIT};
         let [sender, receiver] = [0; 2].map(|port| UdpSocket::bind(("127.0.0.2", port)).unwrap());
         let mut filter = create_filter(PacketKind::Claim, "127.0.0.2", 0.004);
         filter.priority_shifts.insert([127, 0, 0, 2].into(), 0);

@@ -3,7 +3,7 @@
 use superblock_node::server::ServerSockets;
 use superblock_wire::{
     KeyPair,
-    datagram::{Cookie, DatagramReply, PeerAuthenticator, PeerRequest, Tag},
+    datagram::{Cookie, DatagramReply, PeerAuthenticator, PeerRequest, Subject, Tag},
 };
 
 use super::{mock_machine::MockMachine, *};
@@ -27,7 +27,7 @@ fn create_peer_request(node: &Fixture, key_byte: u8, cookie: Cookie) -> PeerRequ
         &node.address.key,
         node.address.signing_key.as_ref(),
     )
-    .create_request(Tag::default(), rand::random(), cookie)
+    .create_request(Subject::Claim, Tag::default(), rand::random(), cookie)
 }
 
 #[tokio::test]

@@ -1,0 +1,134 @@
+//! Follows the node's list and chain, and carries out the judge's actions.
+
+use std::{
+    net::IpAddr,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use superblock_chain::{ChainView, Work};
+use superblock_wire::PublicKey;
+use tokio::{
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, timeout},
+};
+
+use super::{
+    ActiveMonitor, PeerReport,
+    judge::{Action, Judge},
+    probes::Prober,
+};
+use crate::{
+    NodeHandle,
+    claim_audit::audit_claim,
+    peer_list::{ActiveList, Role},
+    server::ListedMachines,
+};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A wallet gives a round of its audit as long.
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Gives the node the role that its list assigns to `local_key`. Runs until the future is dropped.
+pub(crate) async fn run_monitor(
+    node: NodeHandle,
+    local_key: PublicKey,
+    machines: ListedMachines,
+    source_ip: Option<IpAddr>,
+) {
+    let prober = Arc::new(Prober::new(node.clone(), machines, source_ip));
+    let (mut ticks, mut snapshots) = (interval(TICK_INTERVAL), node.subscribe_snapshots());
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut list, mut probes, mut audits) = (Arc::<ActiveList>::default(), JoinSet::new(), JoinSet::new());
+    let mut was_ready = false;
+    loop {
+        let is_tick = tokio::select! {
+            _ = ticks.tick() => true,
+            Ok(()) = snapshots.changed(), if node.monitor().is_active() => false,
+            Some(Err(error)) = probes.join_next() => std::panic::resume_unwind(error.into_panic()),
+            Some(Err(error)) = audits.join_next() => std::panic::resume_unwind(error.into_panic()),
+        };
+        let active_list = node.peer_list().get_active_list();
+        if !Arc::ptr_eq(&list, &active_list) {
+            list = active_list;
+            adopt_list(&node, &list, list.find_role(&local_key) == Some(Role::Monitor));
+            probes = prober.start_probes(local_key);
+        }
+        let snapshot = node.load_snapshot();
+        let Some((mut state, now)) = node.monitor().lock_state() else { continue };
+        state.judge.update_chain(snapshot.prover(), now);
+        if !is_tick {
+            continue;
+        }
+        let actions = state.judge.poll_actions(node.is_ready(&snapshot), now);
+        state.marks = state.judge.select_marks(now);
+        state.check_counts.clear();
+        let is_ready = state.judge.is_ready(now);
+        drop(state);
+        if std::mem::replace(&mut was_ready, is_ready) != is_ready {
+            tracing::info!(is_ready, unix_micros = now.as_micros() as u64, "monitor_status_changed");
+        }
+        for action in actions {
+            match action {
+                Action::Dial(key) => {
+                    list.peers
+                        .iter()
+                        .filter(|address| address.key == key)
+                        .for_each(|address| node.request_dial(address));
+                }
+                Action::Audit { key, work } => {
+                    drop(audits.spawn(audit_peer(node.clone(), key, work, source_ip)))
+                }
+                Action::Report(report) => log_report(&report, now),
+            }
+        }
+    }
+}
+
+fn adopt_list(node: &NodeHandle, list: &ActiveList, is_monitor: bool) {
+    let (monitor, snapshot) = (node.monitor(), node.load_snapshot());
+    let mut state = monitor.state.lock();
+    let now = monitor.read_time();
+    if is_monitor {
+        let create_state = || ActiveMonitor {
+            genesis_hash: snapshot.view().consensus().genesis().hash,
+            judge: Judge::new(snapshot.prover(), monitor.idle_histories.lock().clone(), now),
+            challenges: Default::default(),
+            peers: Default::default(),
+            monitors: Vec::new(),
+            marks: Default::default(),
+            check_counts: Default::default(),
+        };
+        state.get_or_insert_with(create_state).update_list(list, node.peer_list().get_version(), now);
+    } else if let Some(state) = state.take() {
+        *monitor.idle_histories.lock() = state.judge.list_histories(now);
+    }
+    drop(state);
+    if monitor.is_active.swap(is_monitor, Relaxed) != is_monitor {
+        tracing::info!(is_monitor, "the list has changed the node's role");
+    }
+}
+
+/// The audit passes if any machine of `key` shows `work`.
+async fn audit_peer(node: NodeHandle, key: PublicKey, work: Work, source_ip: Option<IpAddr>) {
+    let (snapshot, peers) = (node.load_snapshot(), node.peer_list().get_peers());
+    let audit_address =
+        |address| timeout(AUDIT_TIMEOUT, audit_claim(address, work, snapshot.prover(), source_ip));
+    let audits = peers.iter().filter(|address| address.key == key).map(audit_address);
+    let has_passed =
+        futures_util::future::join_all(audits).await.iter().any(|result| matches!(result, Ok(Ok(_))));
+    if let Some((mut state, now)) = node.monitor().lock_state() {
+        state.judge.record_audit(&key, has_passed, now);
+    }
+}
+
+fn log_report(report: &PeerReport, now: Duration) {
+    let (peer, status, unix_micros) = (report.key, report.status.get_code(), now.as_micros() as u64);
+    match report.mark {
+        Some(mark) => {
+            let (cause, seconds) = (mark.cause.get_code(), mark.until.saturating_sub(now).as_secs());
+            tracing::warn!(%peer, status, cause, seconds, unix_micros, "peer_marked");
+        }
+        None => tracing::info!(%peer, status, unix_micros, "peer_cleared"),
+    }
+}
