@@ -20,7 +20,7 @@ const MANUAL: &str = include_str!("../../../../docs/operations.md");
 const UNIT: &str = include_str!("../../../../deploy/superblock.service");
 const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
 /// The addresses that the manual gives its three machines.
-const ADDRESSES: [&str; 3] = ["192.0.2.1:7400", "node-b.example:7400", "node-c.example:7400"];
+const ADDRESSES: [&str; 3] = ["192.0.2.1:7400", "node-b.example:7400", "192.0.2.3:7400"];
 const PRELUDE: &str = "useradd() { :; }; chown() { :; }; sysctl() { :; }\n";
 const BACKUP_PREFIX: &str = "(flock";
 const SIGN_PREFIX: &str = "superblock peer-list sign";
