@@ -19,6 +19,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 
 | entry | subject | superseded by |
 |---|---|---|
+| [backup](backup.md) | Backup and restore as commands | |
 | [baseline](baseline.md) | The baseline | |
 | [bindings](bindings.md) | Asynchronous calls and packages | |
 | [captive-portals](captive-portals.md) | Naming a captive portal | |

@@ -1,7 +1,9 @@
 //! The `superblock` command.
 
+mod backup_format;
 mod commands;
 mod explanation;
+mod file_copies;
 mod output;
 mod output_files;
 mod payment_text;

@@ -48,9 +48,6 @@ impl Drop for ChainService {
                 tracing::warn!(first_height, %error, "a segment remains damaged");
             }
         }
-        if let Err(error) = self.store.record_log_length() {
-            tracing::warn!(%error, "cannot record the length of the log");
-        }
     }
 }
 

@@ -45,4 +45,4 @@ pub use pool::SubmitError;
 pub use readiness::{Problem, ProblemSet, READINESS_LEASE};
 pub use snapshot::Snapshot;
 pub use store_publisher::StorePublisher;
-pub use sync::{MAXIMUM_CLOCK_DRIFT, verify_kept_chains};
+pub use sync::{KEPT_CHAIN_PREFIX, MAXIMUM_CLOCK_DRIFT, verify_kept_chains};

@@ -178,8 +178,9 @@ fn is_same_file(file: &File, path: &Path) -> io::Result<bool> {
     }
 }
 
-/// Network and FUSE file systems that cannot flush a directory make each change of its entries synchronously, or never.
-fn flush_directory(directory: &File) -> io::Result<()> {
+/// Makes the entries of `directory` durable. Network and FUSE file systems that cannot do that make each change
+/// synchronously, or never.
+pub fn flush_directory(directory: &File) -> io::Result<()> {
     use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
     match directory.sync_all() {
         Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | Unsupported) => Ok(()),

@@ -52,7 +52,7 @@ pub(crate) struct Frames<'a> {
     /// The bytes in no intact copy: a torn write, or damage that the other copy covers.
     pub(crate) skipped_byte_count: usize,
     copy_count: usize,
-    pub(crate) log_id: Option<u64>,
+    log_id: Option<u64>,
 }
 
 impl Frames<'_> {

@@ -28,6 +28,7 @@ mod branch;
 mod chain_index;
 mod commit;
 mod context;
+mod copy;
 mod data_directory;
 mod defect;
 mod directory;
@@ -56,10 +57,14 @@ mod work_search;
 pub use block::Block;
 pub use branch::Branch;
 pub use context::Limits;
-pub use data_directory::{DataDirectory, DirectoryLock};
+pub use copy::SegmentReader;
+pub use data_directory::{DataDirectory, DirectoryLock, flush_directory};
 pub use defect::Defect;
 pub use error::{StoreError, is_access_or_resource_error};
-pub use format::{FORMAT_VERSION, LOG_FILE_NAME};
+pub use format::{
+    BACKUP_RECORD_FILE_NAMES, CHECKSUMS_FILE_NAME, FORMAT_VERSION, INCOMPLETE_BACKUP_FILE_NAME,
+    LOCK_FILE_NAME, LOG_FILE_NAME, LOG_LENGTH_FILE_NAME, MANIFEST_FILE_NAME,
+};
 pub use scrub::{ScrubCursor, ScrubStep};
 pub use share::share_history;
 pub use space::SpaceReservation;

@@ -10,7 +10,7 @@ use crate::{
     Block, FORMAT_VERSION, StoreError, StoreView,
     commit::Commit,
     directory::{AppendFile, Directory, FileStamp, add_context},
-    format::{FINAL_LENGTH_FILE_NAME, LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
+    format::{LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
     frame::{Frame, decode_frames},
     segment::{Descriptor, Segment},
 };
@@ -93,13 +93,6 @@ impl Log {
         directory.reserve_space(byte_count.next_multiple_of(RESERVATION_UNIT_BYTES))
     }
 
-    /// Writes this log's id and length to [`FINAL_LENGTH_FILE_NAME`].
-    pub(crate) fn record_length(&self, directory: &dyn Directory) -> Result<(), StoreError> {
-        directory.remove_file(FINAL_LENGTH_FILE_NAME)?;
-        let mut file = directory.create_file(FINAL_LENGTH_FILE_NAME)?;
-        file.append(format!("{} {}\n", self.id, self.file_length).as_bytes())
-    }
-
     /// Writes a new log for `view` if another program removed, replaced or changed the file. Fails without the lock.
     pub(crate) fn restore_file(
         &mut self,
@@ -171,17 +164,6 @@ impl Log {
         self.hasher.update(&bytes);
         self.file.append(&bytes)
     }
-}
-
-/// Returns the length that [`Log::record_length`] has recorded for the log with `log_id`.
-pub(crate) fn read_final_length(
-    directory: &dyn Directory,
-    log_id: Option<u64>,
-) -> Result<Option<usize>, StoreError> {
-    let parse_length = |bytes: Vec<u8>| {
-        str::from_utf8(&bytes).ok()?.strip_prefix(&format!("{} ", log_id?))?.trim_end().parse().ok()
-    };
-    Ok(directory.read_file(FINAL_LENGTH_FILE_NAME)?.and_then(parse_length))
 }
 
 /// Returns the names of the segments in the checkpoint of `directory`, including any that a later commit has cut off.

@@ -15,7 +15,7 @@ use crate::{
     commit::Commit,
     context::{Context, Limits},
     directory::Directory,
-    format::{LOG_FILE_NAME, LOG_LENGTH_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
+    format::{BACKUP_RECORD_FILE_NAMES, LOG_FILE_NAME, TEMPORARY_LOG_FILE_NAME},
     load::flush_files,
     log::{Log, list_checkpoint_files},
     scrub::list_changed_segments,
@@ -82,8 +82,8 @@ impl Store {
         let log_stamp = directory.read_stamp(LOG_FILE_NAME)?;
         let flush_errors = flush_files(&*directory, &file_names);
 
-        if file_names.iter().any(|name| name == LOG_LENGTH_FILE_NAME) {
-            directory.remove_file(LOG_LENGTH_FILE_NAME)?;
+        for name in file_names.iter().filter(|name| BACKUP_RECORD_FILE_NAMES.contains(&name.as_str())) {
+            directory.remove_file(name)?;
         }
         // The log that was read may exist only in the page cache, even if a flush now succeeds.
         // Writing a new one makes it durable, drops a torn frame and restores damaged frame copies.
@@ -174,11 +174,6 @@ impl Store {
             *log = Log::create(&*self.context.directory, &view)?;
             Ok(view)
         })
-    }
-
-    /// Records the log's length after the last commit, so that [`StoreView::verify_log`] detects a truncated copy.
-    pub fn record_log_length(&self) -> Result<(), StoreError> {
-        self.lock_log()?.record_length(&*self.context.directory)
     }
 
     pub(crate) fn lock_log(&self) -> Result<MutexGuard<'_, Log>, StoreError> {

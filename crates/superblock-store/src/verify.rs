@@ -10,9 +10,8 @@ use crate::{
     Defect, StoreError, StoreView,
     chain_index::{IndexFile, resolve_key},
     directory::Directory,
-    format::{FINAL_LENGTH_FILE_NAME, LOG_FILE_NAME, LOG_LENGTH_FILE_NAME},
+    format::{LOG_FILE_NAME, LOG_LENGTH_FILE_NAME},
     frame::decode_frames,
-    log::read_final_length,
     segment::Segment,
     system_directory::SystemDirectory,
 };
@@ -69,7 +68,7 @@ impl StoreView {
     }
 
     /// Checks that the log in `directory`, from which this chain was read, has both copies of each frame and
-    /// no other bytes, and the length that a backup has recorded.
+    /// no other bytes, and the length that a backup of release 0.4.0 has recorded.
     /// A store opens such a log, but a truncated one silently gives an earlier tip.
     pub fn verify_log(&self, directory: &Path) -> Result<Option<Defect>, StoreError> {
         let directory = SystemDirectory::open_unlocked(directory);
@@ -78,14 +77,6 @@ impl StoreView {
             if let Ok(frames) = decode_frames(&bytes)
                 && frames.is_complete()
             {
-                if let Some(length) = read_final_length(&directory, frames.log_id)?
-                    && bytes.len() < length
-                {
-                    return Ok(Some(self.create_log_defect(format!(
-                        "it has {} bytes, but {FINAL_LENGTH_FILE_NAME} records \"{length}\": it is truncated, or was copied before its node stopped",
-                        bytes.len()
-                    ))));
-                }
                 let recorded = directory.read_file(LOG_LENGTH_FILE_NAME)?;
                 let mismatch =
                     recorded.filter(|text| text.trim_ascii() != bytes.len().to_string().as_bytes());

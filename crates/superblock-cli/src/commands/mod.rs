@@ -4,11 +4,13 @@
 //! example form its `--help`, and `fn run(Arguments, Output) -> anyhow::Result<ExitStatus>`.
 //! Duration flags use `value_parser = superblock_node::duration::parse_duration`.
 
+mod backup;
 mod confirm;
 mod key;
 mod network_file;
 mod node;
 mod peer_list;
+mod restore;
 mod send;
 mod sync;
 #[cfg(feature = "test-tools")]
@@ -28,6 +30,8 @@ pub enum Command {
     Key(key::Arguments),
     NetworkFile(network_file::Arguments),
     PeerList(peer_list::Arguments),
+    Backup(backup::Arguments),
+    Restore(restore::Arguments),
     VerifyStore(verify_store::Arguments),
     #[cfg(feature = "test-tools")]
     #[command(flatten)]
@@ -45,6 +49,8 @@ impl Command {
             Self::Node(arguments) => node::run(arguments, output),
             Self::PeerList(arguments) => peer_list::run(arguments, output),
             Self::Verify(arguments) => verify::run(arguments, output),
+            Self::Backup(arguments) => backup::run(arguments, output),
+            Self::Restore(arguments) => restore::run(arguments, output),
             Self::VerifyStore(arguments) => verify_store::run(arguments, output),
             #[cfg(feature = "test-tools")]
             Self::TestTool(command) => command.run(output),

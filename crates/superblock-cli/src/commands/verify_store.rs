@@ -1,24 +1,33 @@
 //! `superblock verify-store`.
 
-mod node_files;
+pub(super) mod node_files;
 
-use std::{path::PathBuf, time::Instant};
+use std::{
+    path::{Path, PathBuf},
+    time::Instant,
+};
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use rayon::prelude::*;
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_net::StoredFile;
 use superblock_node::verify_kept_chains;
-use superblock_store::{Defect, StoreView, Verification};
+use superblock_store::{Defect, LOG_LENGTH_FILE_NAME, MANIFEST_FILE_NAME, StoreView, Verification};
 use superblock_wire::NetworkFile;
 
 use self::node_files::{FileDefect, NodeFiles};
-use crate::output::{ExitStatus, Output};
+use crate::{
+    backup_format::Manifest,
+    file_copies::digest_file,
+    output::{ExitStatus, Output},
+};
 
-/// Revalidate every checksum, block and index entry of a data directory, and its node's key and peer list.
+/// Revalidate every checksum, block and index entry of a data directory or a backup, and its key and peer list.
 ///
 /// It changes nothing, and a node may be running in the directory. The exit status is 1 if a file
-/// has a defect. All cores are used; RAYON_NUM_THREADS sets another thread count.
+/// has a defect. Only the manifest of `superblock backup` shows that a copy's newest blocks are not cut off.
+/// All cores are used; RAYON_NUM_THREADS sets another thread count.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  superblock verify-store --data-directory data --network network.toml")]
 pub struct Arguments {
@@ -33,6 +42,67 @@ pub struct Arguments {
     key_file: Option<PathBuf>,
 }
 
+/// The result of [`verify_directory`].
+pub(super) struct Findings {
+    verification: Verification,
+    pub node_files: NodeFiles,
+    /// Whether the log matches a record of its length. Without one, a log that is cut between two commits is valid.
+    pub is_end_verified: bool,
+}
+
+impl Findings {
+    pub fn is_valid(&self) -> bool {
+        self.verification.defects.is_empty() && self.node_files.defects.is_empty()
+    }
+
+    pub fn format_defects(&self) -> String {
+        let format_file_defect =
+            |FileDefect { file_name, cause }: &_| format!("Defect in {file_name}: {cause}\n");
+        let chain_lines = self.verification.defects.iter().map(format_defect);
+        chain_lines.chain(self.node_files.defects.iter().map(format_file_defect)).collect()
+    }
+}
+
+/// Returns the files that differ from the manifest, or `None` if `directory` has no manifest.
+fn verify_manifest(directory: &Path) -> Option<Vec<FileDefect>> {
+    let create_defect =
+        |name: &str, error| FileDefect { file_name: name.to_owned(), cause: format!("{error:#}") };
+    Some(match Manifest::read(directory).transpose()? {
+        Err(error) => vec![create_defect(MANIFEST_FILE_NAME, error)],
+        Ok(manifest) => {
+            let find_defect = |(name, _): (&String, _)| {
+                let result =
+                    digest_file(&directory.join(name)).and_then(|digest| manifest.check_file(name, digest));
+                result.err().map(|error| create_defect(name, error))
+            };
+            manifest.files.par_iter().filter_map(find_defect).collect()
+        }
+    })
+}
+
+/// Verifies `directory`, whose chain is `view`. `key_file` replaces its key.
+pub(super) fn verify_directory(
+    directory: &Path,
+    view: &StoreView,
+    key_file: Option<&Path>,
+) -> anyhow::Result<Findings> {
+    let style =
+        ProgressStyle::with_template("verifying {wide_bar} {human_pos}/{human_len} blocks, {eta} left")?;
+    let progress_bar = ProgressBar::new(view.tip_height() + 1).with_style(style);
+    let mut verification = view.verify_chain(|count| progress_bar.inc(count));
+    progress_bar.finish_and_clear();
+    verification.defects.extend(view.verify_log(directory)?);
+    let mut node_files = NodeFiles::verify_directory(directory, key_file, &view.consensus().genesis().hash);
+    for (file_name, error) in verify_kept_chains(directory, view) {
+        node_files.defects.push(FileDefect { file_name, cause: error.to_string() });
+    }
+    let manifest_defects = verify_manifest(directory);
+    let has_record = manifest_defects.is_some() || directory.join(LOG_LENGTH_FILE_NAME).exists();
+    node_files.defects.extend(manifest_defects.into_iter().flatten());
+    let findings = Findings { verification, node_files, is_end_verified: false };
+    Ok(Findings { is_end_verified: has_record && findings.is_valid(), ..findings })
+}
+
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let start = Instant::now();
     let view = match &arguments.network {
@@ -41,38 +111,31 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         }
         None => StoreView::open(&arguments.data_directory)?,
     };
-    let block_count = view.tip_height() + 1;
-    let style =
-        ProgressStyle::with_template("verifying {wide_bar} {human_pos}/{human_len} blocks, {eta} left")?;
-    let progress_bar = ProgressBar::new(block_count).with_style(style);
-    let Verification { mut defects, verified_block_count } =
-        view.verify_chain(|count| progress_bar.inc(count));
-    progress_bar.finish_and_clear();
-    defects.extend(view.verify_log(&arguments.data_directory)?);
-    let genesis_hash = view.consensus().genesis().hash;
-    let mut node_files =
-        NodeFiles::verify_directory(&arguments.data_directory, arguments.key_file.as_deref(), &genesis_hash);
-    for (file_name, error) in verify_kept_chains(&arguments.data_directory, &view) {
-        node_files.defects.push(FileDefect { file_name, cause: error.to_string() });
-    }
-    let is_valid = defects.is_empty() && node_files.defects.is_empty();
+    let findings = verify_directory(&arguments.data_directory, &view, arguments.key_file.as_deref())?;
+    let Findings {
+        verification: Verification { defects, verified_block_count },
+        node_files,
+        is_end_verified,
+    } = &findings;
+    let (block_count, is_valid) = (view.tip_height() + 1, findings.is_valid());
 
     let elapsed_seconds = start.elapsed().as_secs_f64();
     let tip = defects.is_empty().then(|| view.read_tip()).transpose()?.map(|record| record.to_reference());
     let summary = format!(
         "Verified {} of {} blocks in {elapsed_seconds:.2} s.",
-        HumanCount(verified_block_count),
+        HumanCount(*verified_block_count),
         HumanCount(block_count)
     );
-    let format_file_defect =
-        |FileDefect { file_name, cause }: &_| format!("Defect in {file_name}: {cause}\n");
+    let end_line = if *is_end_verified {
+        ""
+    } else {
+        "The directory has no manifest, so verify-store cannot know whether the end of the chain is complete."
+    };
     let details = match tip.filter(|_| is_valid) {
-        Some(tip) => format!("No defects. Tip: {}, height {}, work {}", tip.hash, tip.height, tip.work),
-        None => defects
-            .iter()
-            .map(format_defect)
-            .chain(node_files.defects.iter().map(format_file_defect))
-            .collect(),
+        Some(tip) => {
+            format!("No defects. Tip: {}, height {}, work {}\n{end_line}", tip.hash, tip.height, tip.work)
+        }
+        None => findings.format_defects(),
     };
     let all_defects = defects
         .iter()
@@ -81,7 +144,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let report = json!({
         "status": if is_valid { "valid" } else { "corrupt" },
         "tip": tip,
-        "genesis_hash": genesis_hash,
+        "is_end_verified": is_end_verified,
+        "genesis_hash": view.consensus().genesis().hash,
         "key": node_files.verified_key,
         "block_count": block_count,
         "verified_block_count": verified_block_count,

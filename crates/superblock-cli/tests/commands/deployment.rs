@@ -23,7 +23,6 @@ use superblock_wire::NetworkFile;
 
 use crate::{
     list_network::ListNetwork,
-    manual::list_blocks,
     node_operations::{NODE_COMMAND, start_node},
     support::{Process, Workspace, copy_directory, fetch_body, fetch_status, fetch_tip, wait_until},
 };
@@ -191,18 +190,11 @@ fn a_reorg_does_not_take_the_disk_space_of_its_orphaned_transactions() {
 #[ignore = "needs user namespaces"]
 fn a_backup_is_restored_onto_a_disk_that_is_over_half_full() {
     let workspace = Workspace::new();
-    let tip = workspace.run_json("generate --blocks 50000 --output-directory backup", 0)["tip"].clone();
-    workspace.run_command("key generate backup/node.key", 0);
-    let log_length = workspace.read_file("backup/chain.log").len();
-    workspace.write_file("backup/chain.log.length", log_length.to_string());
-    let commands = list_blocks().find(|block| block.starts_with("superblock verify-store")).unwrap();
-    let script = format!(
-        "superblock() {{ \"$0\" \"$@\" >&2; }}; systemctl() {{ :; }}; chown() {{ :; }}; install() {{ :; }}; sync() {{ :; }}
-         mkdir disk && mount -t tmpfs -o size=14m none disk && cp backup/* disk && truncate -s 10 disk/chain.log &&
-         {} && cp backup/chain.log.length disk && exec \"$0\" verify-store --data-directory disk --json",
-        commands.replace("/var/lib/superblock", "disk")
-    );
-    let output = build_isolated_command(&workspace, &script).output().unwrap();
+    let tip = workspace.run_json("generate --blocks 50000 --output-directory history", 0)["tip"].clone();
+    workspace.run_command("backup --data-directory history --output-directory backup", 0);
+    let script = "mkdir disk && mount -t tmpfs -o size=14m none disk && cp history/* disk && truncate -s 10 disk/chain.log && \
+        \"$0\" restore --backup-directory backup --data-directory disk >&2 && exec \"$0\" verify-store --data-directory disk --json";
+    let output = build_isolated_command(&workspace, script).output().unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["tip"], tip);
 }

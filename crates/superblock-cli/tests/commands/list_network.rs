@@ -47,7 +47,7 @@ impl ListNetwork {
         self.nodes[index] = self.spawn_node(index, flags);
     }
 
-    fn spawn_node(&self, index: usize, flags: &str) -> (Process, Value) {
+    pub fn spawn_node(&self, index: usize, flags: &str) -> (Process, Value) {
         self.workspace.start_server(&format!(
             "node --network network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0 --data-directory data-{index} {flags}"
         ))

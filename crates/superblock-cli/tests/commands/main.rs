@@ -1,6 +1,8 @@
 //! Runs the `superblock` executable as its users do.
 
-mod backups;
+mod backup;
+#[cfg(target_os = "linux")]
+mod backup_faults;
 mod bad_input;
 mod check;
 mod demo;
@@ -24,6 +26,7 @@ mod node_startup;
 mod peer_list;
 mod peer_list_check;
 mod pool_floods;
+mod released_backups;
 mod released_files;
 #[cfg(target_os = "linux")]
 mod resource_limits;

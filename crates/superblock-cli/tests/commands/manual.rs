@@ -22,8 +22,9 @@ const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
 /// The addresses that the manual gives its three machines.
 const ADDRESSES: [&str; 3] = ["192.0.2.1:7400", "node-b.example:7400", "192.0.2.3:7400"];
 const PRELUDE: &str = "useradd() { :; }; chown() { :; }; sysctl() { :; }\n";
-const BACKUP_PREFIX: &str = "(flock";
-const SIGN_PREFIX: &str = "superblock peer-list sign";
+const BACKUP_PREFIX: &str = "superblock backup";
+const RESTORE_PREFIX: &str = "systemctl stop";
+const SIGN_PREFIX: &str = "superblock peer-list sign --network";
 
 struct Machine {
     /// For peers, and for HTTP.
@@ -39,7 +40,7 @@ struct Deployment {
     workspace: Workspace,
 }
 
-pub fn list_blocks() -> impl Iterator<Item = &'static str> {
+fn list_blocks() -> impl Iterator<Item = &'static str> {
     MANUAL.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap().trim())
 }
 
@@ -173,9 +174,13 @@ impl Deployment {
         }
     }
 
-    /// Signs a list with the manual's command, in which each of `edits` replaces a text, and publishes it.
     fn publish_list(&mut self, edits: &[(&str, &str)]) -> u64 {
-        let block = self.take_block(SIGN_PREFIX).to_owned();
+        self.publish_result(SIGN_PREFIX, edits)
+    }
+
+    /// Signs a list with the manual's command, in which each of `edits` replaces a text, and publishes it.
+    fn publish_result(&mut self, prefix: &str, edits: &[(&str, &str)]) -> u64 {
+        let block = self.take_block(prefix).to_owned();
         let script = edits.iter().fold(block, |script, (old, new)| script.replace(old, new));
         let result: Value = serde_json::from_str(&self.run_script(0, &(script + " --json"))).unwrap();
         self.distribute_file("peers.toml");
@@ -269,49 +274,26 @@ fn upgrade_node(deployment: &mut Deployment, list_version: u64) {
     deployment.expect_peers("app.toml", list_version, [0, 2]);
 }
 
-/// Runs the backup's block as one script, after the shell functions of `prelude`.
-fn run_backup(deployment: &mut Deployment, prelude: &str) {
-    let script = format!("{prelude}\n{}", deployment.take_block(BACKUP_PREFIX));
-    let output = deployment.run_shell(0, "-c", &deployment.adapt_text(0, &script));
-    assert!(output.status.success(), "{output:?}");
-}
-
-/// A second backup starts once the first is verified, and is interrupted at its first `cp`.
-fn run_overlapping_backups(deployment: &mut Deployment) {
-    let block = deployment.take_block(BACKUP_PREFIX);
-    let second_backup = format!("(cp() {{ exit 1; }}\n{block}\n)");
-    run_backup(deployment, &format!("superblock() {{ command superblock \"$@\" && ! {second_backup}; }}"));
-}
-
 fn restore_node(deployment: &mut Deployment, list_version: u64) {
     // The first backup runs beside the miner. The second has a known tip, and follows a link to another disk.
-    run_overlapping_backups(deployment);
+    deployment.run_block(0, BACKUP_PREFIX);
     // Without its peer and its `peer_list`, the node can have the blocks and the list only from the backup.
     deployment.control_service(2, "stop");
     deployment.change_setting(0, "\npeer_list", "\n# peer_list");
     deployment.run_script(0, "rm /etc/superblock/node.key");
-    deployment.run_block(0, "superblock verify-store");
+    deployment.run_block(0, RESTORE_PREFIX);
     assert_eq!(fetch_status(deployment.get_node(0))["peer_list_version"], list_version);
     deployment.change_setting(0, "mine = true", "mine = false");
     deployment.run_script(0, "systemctl stop superblock\nmv /var/lib/superblock /var/lib/disk\nln -s disk /var/lib/superblock\nsystemctl start superblock");
     let expected_tip = deployment.get_node(0)["tip"].clone();
     assert!(expected_tip["hash"].is_string(), "{expected_tip}");
-    run_backup(deployment, "");
+    deployment.run_script(0, "mv backup first-backup");
+    deployment.run_block(0, BACKUP_PREFIX);
     deployment.run_script(0, "rm /etc/superblock/node.key");
-    // Without the key, a backup fails. An interactive shell continues after a failed line.
-    let script = deployment.take_block(BACKUP_PREFIX);
-    let expected_log = deployment.workspace.read_file("backup/chain.log");
     deployment.run_script(0, "systemctl stop superblock\ntruncate -s 10 /var/lib/superblock/chain.log");
-    assert!(!deployment.run_shell(0, "-c", &deployment.adapt_text(0, script)).status.success());
-    assert!(deployment.workspace.read_file("backup/chain.log") == expected_log);
-    for name in ["0/var/lib/superblock/snapshot", "backup.new"] {
-        assert!(!deployment.workspace.get_path(name).exists(), "the failed backup has left {name}");
-    }
-    deployment.workspace.write_file("0/etc/superblock/node.key", "another key");
     for _ in 0..3 {
-        deployment.run_block(0, "superblock verify-store");
+        deployment.run_block(0, RESTORE_PREFIX);
     }
-    assert_eq!(deployment.workspace.read_file("0/etc/superblock/node.key.~1~"), b"another key");
     assert!(deployment.workspace.get_path("0/var/lib/superblock").is_symlink());
     let node = deployment.get_node(0);
     assert_eq!(node["tip"], expected_tip);

@@ -80,6 +80,24 @@ fn node_keeps_its_key_and_chain_and_serves_the_released_proof() {
 }
 
 #[test]
+fn a_released_directory_restores_with_and_without_a_new_backup() {
+    for fixture in VERSIONS.map(Fixture::copy_release) {
+        let Fixture { workspace, expected } = &fixture;
+        workspace.run_command("backup --data-directory data --output-directory backup", 0);
+        fs::rename(workspace.get_path("data"), workspace.get_path("copy")).unwrap();
+        for name in ["backup", "copy"] {
+            workspace.run_command(&format!("restore --backup-directory {name} --data-directory data"), 0);
+            let (process, node) = fixture.start_ready_node();
+            assert!(node["peer"].as_str().unwrap().starts_with(expected["keys"].as_str().unwrap()), "{node}");
+            let has_list = |name: &str| workspace.get_path(name).join("peer-list.toml").exists();
+            assert_eq!(has_list("data"), has_list("copy"));
+            drop(process);
+            fs::remove_dir_all(workspace.get_path("data")).unwrap();
+        }
+    }
+}
+
+#[test]
 fn node_that_only_advertises_its_seed_keeps_its_tip_and_is_unready_without_no_replicas() {
     for fixture in VERSIONS.map(Fixture::copy_release) {
         let (_process, node) = fixture.workspace.start_server(

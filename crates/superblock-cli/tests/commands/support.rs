@@ -48,6 +48,15 @@ impl Workspace {
         fs::write(self.get_path(name), contents).unwrap();
     }
 
+    /// Compiles `fixtures/file_faults.c` to `file_faults.so`.
+    #[cfg(target_os = "linux")]
+    pub fn build_fault_library(&self) {
+        let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/file_faults.c");
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", source_path, "-ldl", "-o"]).arg(self.get_path("file_faults.so"));
+        assert!(compiler.status().unwrap().success());
+    }
+
     /// `command_line` holds the arguments, separated by spaces.
     pub fn build_command(&self, command_line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_superblock"));

@@ -79,11 +79,7 @@ fn run_trial(
 
 /// Builds the fault library, and a state with a send that a sync would find stable. Returns that send's height.
 fn prepare_state(workspace: &Workspace) -> u64 {
-    let source_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/file_faults.c");
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", source_path, "-ldl", "-o"]).arg(workspace.get_path("file_faults.so"));
-    assert!(compiler.status().unwrap().success());
-
+    workspace.build_fault_library();
     let (mut devnet, manifest) = workspace.start_server(&format!("{DEVNET} --mining-interval 20ms"));
     workspace.run_json(&format!("sync {NETWORK} --state base/state"), 0);
     let (node, path) =

@@ -5,15 +5,13 @@
 use std::{fs, path::Path, sync::Arc};
 
 use superblock_chain::{BlockRecord, ChainState, ChainView, Work};
-use superblock_net::FileAccess;
 use superblock_store::{Block, StoreError, StoreView, share_history};
 
 use super::SyncContext;
 
 /// A kept chain is a data directory whose name continues with its tip's timestamp, work and hash.
-const NAME_PREFIX: &str = "future-chain-";
-/// With this before its name, an empty file stands for each kept chain. Every backup has the `node.*` files, so it shows
-/// whether a kept chain is missing.
+pub const KEPT_CHAIN_PREFIX: &str = "future-chain-";
+/// Release 0.4.0 wrote an empty file with this before each kept chain's name, which shows that its backup lacks a chain.
 const MARKER_PREFIX: &str = "node.";
 
 struct KeptChain {
@@ -27,13 +25,13 @@ pub(crate) fn remove_future_blocks(context: &SyncContext, latest_timestamp: u64)
     let directory = &context.chain.directory;
     context.chain.rewind_chain(latest_timestamp, |view| {
         let tip = view.read_tip()?;
-        let name = format!("{NAME_PREFIX}{}-{}-{:.16}", tip.header.timestamp, tip.header.work, tip.hash);
-        let (path, marker_name) = (directory.path().join(&name), format!("{MARKER_PREFIX}{name}"));
+        let name =
+            format!("{KEPT_CHAIN_PREFIX}{}-{}-{:.16}", tip.header.timestamp, tip.header.work, tip.hash);
+        let path = directory.path().join(&name);
         let add_context = |cause| StoreError::Io { operation: "create", path: path.clone(), cause };
         // An earlier copy of this chain may be partly deleted.
         directory.remove_subdirectory(&name).map_err(add_context)?;
-        share_history(directory.path(), &path)?;
-        directory.recreate_file(&marker_name, FileAccess::Public.to_mode()).map(drop).map_err(add_context)
+        share_history(directory.path(), &path)
     })
 }
 
@@ -41,7 +39,7 @@ pub(crate) fn remove_future_blocks(context: &SyncContext, latest_timestamp: u64)
 fn list_kept_chains(data_directory: &Path, prefix: &str) -> impl Iterator<Item = KeptChain> {
     fs::read_dir(data_directory).into_iter().flatten().flatten().filter_map(move |entry| {
         let name = entry.file_name().to_str()?.strip_prefix(prefix)?.to_owned();
-        let mut fields = name.strip_prefix(NAME_PREFIX)?.split('-');
+        let mut fields = name.strip_prefix(KEPT_CHAIN_PREFIX)?.split('-');
         let (timestamp, work) = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
         Some(KeptChain { name, timestamp, work })
     })

@@ -37,7 +37,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-pub use self::future_chains::verify_kept_chains;
+pub use self::future_chains::{KEPT_CHAIN_PREFIX, verify_kept_chains};
 use self::{
     active_downloads::ActiveDownloads, hedging::SlowLinkBudget, keyed_mutex::KeyedMutex,
     saturation::SaturationTimer, staging::StagingBudget,

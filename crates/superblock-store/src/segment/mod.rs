@@ -35,6 +35,8 @@ use crate::{
     entry,
 };
 
+const READ_AHEAD_BYTES: usize = 8 << 20;
+
 /// Identifies a segment's file, also after a reorg has cut the segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SegmentKey {
@@ -91,6 +93,18 @@ impl Segment {
     fn prefetch_bytes(&self, offsets: Range<u64>) {
         let clamp_offset = |offset: u64| offset.min(self.bytes().len() as u64) as usize;
         self.file.prefetch_bytes(clamp_offset(offsets.start)..clamp_offset(offsets.end));
+    }
+
+    /// Copies the unverified bytes from `offset` on to `buffer`, and returns their count. Starts to read the next ones.
+    pub(crate) fn read_sequentially(&self, offset: usize, buffer: &mut [u8]) -> usize {
+        let byte_count = buffer.len().min(self.bytes().len() - offset);
+        let start_offset = if offset == 0 { 0 } else { offset + READ_AHEAD_BYTES };
+        self.prefetch_bytes(start_offset as u64..(offset + byte_count + READ_AHEAD_BYTES) as u64);
+        buffer[..byte_count].copy_from_slice(&self.bytes()[offset..][..byte_count]);
+        if byte_count == 0 {
+            self.file.release_pages();
+        }
+        byte_count
     }
 
     /// Starts to read the records and payloads of those `heights` that this segment holds.

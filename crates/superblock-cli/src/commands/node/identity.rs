@@ -5,11 +5,13 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use superblock_net::{FileAccess, StoredFile, read_text_file};
 use superblock_node::{NodeHandle, Problem, replace_data_file};
 use superblock_store::DataDirectory;
 use superblock_wire::{KeyPair, PublicKey};
+
+use crate::file_copies::has_entry;
 
 pub const DEFAULT_KEY_FILE_NAME: &str = "node.key";
 /// Holds the public key that last used a data directory.
@@ -90,4 +92,37 @@ impl Identity {
 pub fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
     let file = read_text_file(path)?;
     Ok(file.get_trimmed_text().parse().map_err(|cause| file.create_error(0..0, cause))?)
+}
+
+/// Reads the file [`KEY_PATH_FILE_NAME`] at `path`.
+pub fn read_key_path(path: &Path) -> anyhow::Result<String> {
+    let text = read_text_file(path)?.get_trimmed_text().to_owned();
+    ensure!(text == DEFAULT_KEY_FILE_NAME || Path::new(&text).is_absolute(), "it does not name a key file");
+    Ok(text)
+}
+
+/// Returns the file with the key that last used `data_directory`: `key_file`, or else the recorded or the default
+/// one. Returns `None` if the directory has never had a key.
+pub fn find_key_file(data_directory: &Path, key_file: Option<&Path>) -> anyhow::Result<Option<PathBuf>> {
+    let (identity_path, default_path) =
+        (data_directory.join(IDENTITY_FILE_NAME), data_directory.join(DEFAULT_KEY_FILE_NAME));
+    if !has_entry(&identity_path)? {
+        return Ok(key_file.map(Path::to_owned).or(has_entry(&default_path)?.then_some(default_path)));
+    }
+    let expected_key = read_public_key(&identity_path)?;
+    let check_key = |path: &Path| {
+        let key = KeyPair::load(path)?.public_key();
+        ensure!(key == expected_key, "{} has the key {key}", path.display());
+        Ok(Some(path.to_owned()))
+    };
+    let result = match (key_file, read_key_path(&data_directory.join(KEY_PATH_FILE_NAME))) {
+        (Some(path), _) => check_key(path),
+        (None, Ok(path)) => {
+            check_key(&data_directory.join(path)).or_else(|error| check_key(&default_path).or(Err(error)))
+        }
+        (None, Err(_)) => check_key(&default_path),
+    };
+    result.with_context(|| {
+        format!("wallets know the node as {expected_key}; give the file of that key as --key-file")
+    })
 }

@@ -5,23 +5,23 @@ use std::path::Path;
 use anyhow::ensure;
 use serde::Serialize;
 use superblock_chain::Hash;
-use superblock_net::{StoredFile, read_bounded_file, read_text_file};
+use superblock_net::{StoredFile, read_bounded_file};
 use superblock_node::PEER_LIST_FILE_NAMES;
 use superblock_wire::{KeyPair, MAXIMUM_PEER_LIST_BYTES, PublicKey, SignedPeerList};
 
 use crate::commands::node::identity::{
-    DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, read_public_key,
+    DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, read_key_path, read_public_key,
 };
 
 /// A defect of a file that holds no blocks.
 #[derive(Serialize)]
-pub(super) struct FileDefect {
+pub struct FileDefect {
     pub file_name: String,
     pub cause: String,
 }
 
 #[derive(Default)]
-pub(super) struct NodeFiles {
+pub struct NodeFiles {
     pub defects: Vec<FileDefect>,
     /// The node's key, if its file was read and is right.
     pub verified_key: Option<PublicKey>,
@@ -42,14 +42,8 @@ fn verify_key(path: &Path, expected_key: Option<PublicKey>) -> anyhow::Result<Pu
 /// The network file is not needed: the signatures of a named list show whether it is complete.
 fn verify_saved_list(path: &Path, genesis_hash: &Hash) -> anyhow::Result<()> {
     let list = SignedPeerList::parse(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?)?;
-    list.publisher().map(|publisher| list.verify(genesis_hash, &publisher)).transpose()?;
+    list.publisher().map(|publisher| list.verify_any_format(genesis_hash, &publisher)).transpose()?;
     Ok(())
-}
-
-fn read_key_path(path: &Path) -> anyhow::Result<String> {
-    let text = read_text_file(path)?.get_trimmed_text().to_owned();
-    ensure!(text == DEFAULT_KEY_FILE_NAME || Path::new(&text).is_absolute(), "it does not name a key file");
-    Ok(text)
 }
 
 impl NodeFiles {

@@ -1,6 +1,6 @@
-//! Backups that cannot be restored, and what a restored node remembers.
+//! Backups that the commands in the manuals of earlier releases make.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use rustix::process::Signal;
 
@@ -10,8 +10,9 @@ use crate::{
 };
 
 const VERIFY_COMMAND: &str = "verify-store --data-directory backup";
+const RESTORE_COMMAND: &str = "restore --backup-directory backup --data-directory restored";
 
-/// Copies the files of `data-0` that the manuals of release 0.3.0 and commit a475eb0 name.
+/// Copies the files of `data-0` that the manual of release 0.3.0 names.
 fn create_backup(workspace: &Workspace) {
     let _ = fs::remove_dir_all(workspace.get_path("backup"));
     fs::create_dir(workspace.get_path("backup")).unwrap();
@@ -28,6 +29,9 @@ fn assert_defect(workspace: &Workspace, flags: &str, expected_file_name: &str, e
     let report = workspace.run_json(&format!("{VERIFY_COMMAND} {flags}"), 1);
     assert_eq!([&report["status"], &report["defects"][0]["file_name"]], ["corrupt", expected_file_name]);
     assert!(report["defects"][0]["cause"].as_str().unwrap().contains(expected_cause), "{report}");
+    if flags.is_empty() {
+        workspace.assert_error(RESTORE_COMMAND, &[expected_file_name, expected_cause]);
+    }
 }
 
 #[test]
@@ -74,12 +78,29 @@ fn create_mined_backup() -> ListNetwork {
 }
 
 #[test]
-fn a_log_that_is_cut_between_two_commits_differs_from_its_recorded_length() {
-    let workspace = &create_mined_backup().workspace;
-    let line = include_str!("../../../../docs/operations.md").lines().find(|line| line.starts_with("wc -c"));
-    let script = line.unwrap().trim_end_matches(" &&").replace("backup.new", "backup");
-    let mut command = std::process::Command::new("sh");
-    assert!(command.args(["-c", &script]).current_dir(workspace.get_path("")).status().unwrap().success());
+fn a_backup_of_release_0_4_0_restores_unless_its_log_is_cut_between_two_commits() {
+    let mut network = create_mined_backup();
+    network.workspace.run_command("key generate external.key", 0);
+    network.nodes[0] = network.spawn_node(0, "--key-file external.key --mine --mining-interval 10ms");
+    let height = network.nodes[0].1["tip"]["height"].as_u64().unwrap();
+    wait_until("the node has mined", || {
+        (fetch_tip(&network.nodes[0].1)?["height"].as_u64()? > height + 1).then_some(())
+    });
+    assert!(network.nodes[0].0.stop_with_signal(Signal::TERM).success());
+    let workspace = &network.workspace;
+    let script =
+        format!("superblock() {{ \"$0\" \"$@\"; }}\n{}", include_str!("../fixtures/backup-0.4.0.sh"));
+    let mut command = Command::new("sh");
+    command.args(["-c", &script, env!("CARGO_BIN_EXE_superblock")]).current_dir(workspace.get_path(""));
+    assert!(command.output().unwrap().status.success());
+    let report = workspace.run_json(RESTORE_COMMAND, 0);
+    assert_eq!(report["is_end_verified"], true);
+    assert_eq!(workspace.run_json("verify-store --data-directory restored", 0)["tip"], report["tip"]);
+    assert_eq!(report["tip"], workspace.run_json("verify-store --data-directory data-0", 0)["tip"]);
+    assert_eq!(workspace.read_file("restored/node.key"), workspace.read_file("external.key"));
+    workspace.write_file("backup/node.key", workspace.read_file("publisher.key"));
+    workspace.assert_error(RESTORE_COMMAND, &["node.key", "wallets know the node as"]);
+    workspace.write_file("backup/node.key", workspace.read_file("external.key"));
     workspace.run_command(VERIFY_COMMAND, 0);
     let bytes = workspace.read_file("backup/chain.log");
     let mut copy_offsets = (0..bytes.len()).rev().filter(|offset| bytes[*offset..].starts_with(b"SBLG"));
@@ -99,32 +120,22 @@ fn a_backup_without_a_chain_that_was_set_aside_has_a_defect() {
     assert_defect(workspace, "", name, "has no chain.log");
 }
 
-/// The backup follows an earlier manual, so it has no `chain.log.length`.
+/// The cut log equals a copy from before the last commit.
 #[test]
-fn a_backup_whose_log_is_cut_between_two_commits_has_a_defect() {
+fn a_copy_without_a_manifest_restores_and_its_end_is_reported_as_unknown() {
     let workspace = &create_mined_backup().workspace;
     let bytes = workspace.read_file("backup/chain.log");
     let mut copy_offsets = (0..bytes.len()).rev().filter(|offset| bytes[*offset..].starts_with(b"SBLG"));
-    workspace.write_file("backup/chain.log", &bytes[..copy_offsets.nth(1).unwrap()]);
-    let output = workspace.build_command(VERIFY_COMMAND).output().unwrap();
-    assert!(!output.status.success(), "O12: the truncated log passed");
-}
-
-/// The cut log equals a copy from before the last commit, and the backup has no `chain.log.length`.
-#[test]
-#[should_panic(expected = "O12: ")]
-fn a_backup_of_a_running_node_whose_log_is_cut_between_two_commits_has_a_defect() {
-    let network = ListNetwork::start(1, "--mine --mining-interval 10ms");
-    wait_until("the node has mined", || {
-        fetch_tip(&network.nodes[0].1)?["height"].as_u64().filter(|height| *height > 4010)
-    });
-    let workspace = &network.workspace;
-    create_backup(workspace);
-    let bytes = workspace.read_file("backup/chain.log");
-    let mut copy_offsets = (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(b"SBLG"));
-    workspace.write_file("backup/chain.log", &bytes[..copy_offsets.nth(10).unwrap()]);
-    let output = workspace.build_command(VERIFY_COMMAND).output().unwrap();
-    assert!(!output.status.success(), "O12: the truncated log passed");
+    for length in [bytes.len(), copy_offsets.nth(1).unwrap()] {
+        workspace.write_file("backup/chain.log", &bytes[..length]);
+        for command in [VERIFY_COMMAND, RESTORE_COMMAND] {
+            assert_eq!(workspace.run_json(command, 0)["is_end_verified"], false);
+            assert!(workspace.run_command(command, 0).stdout.contains("cannot know whether the end"));
+        }
+        let [report, restored_report] = ["backup", "restored"]
+            .map(|name| workspace.run_json(&format!("verify-store --data-directory {name}"), 0));
+        assert_eq!([&report["tip"], &report["key"]], [&restored_report["tip"], &restored_report["key"]]);
+    }
 }
 
 #[test]
@@ -146,6 +157,7 @@ fn a_restored_node_keeps_the_rotation_of_the_publisher() {
     let mut network = ListNetwork::start(1, "");
     let peers = [network.get_address(0)];
     network.workspace.run_command("key generate next.key", 0);
+    network.sign_list("--key-file publisher.key", &peers);
     let version = network.publish_list("--key-file next.key --previous-key-file publisher.key", &peers);
     // The second backup is of a directory whose list an earlier release has saved.
     for is_upgraded in [false, true] {

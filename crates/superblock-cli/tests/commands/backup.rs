@@ -1,0 +1,287 @@
+//! `superblock backup` and `superblock restore`.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::Arc,
+    thread,
+};
+
+use rustix::process::Signal;
+use superblock_chain::{ChainView, MemoryChain, Transaction};
+use superblock_store::{Limits, Store, StoreView, share_history};
+use superblock_testkit::branch::read_blocks;
+
+use crate::{
+    list_network::ListNetwork,
+    support::{Workspace, copy_directory, fetch_status, fetch_tip, wait_until},
+};
+
+const BACKUP_COMMAND: &str = "backup --data-directory data-0 --output-directory backup";
+const RESTORE_COMMAND: &str = "restore --backup-directory backup --data-directory data-0";
+const KEPT_CHAIN_NAME: &str = "future-chain-9999999999-999999999999-0123456789abcdef";
+
+/// Returns the contents of all files below `directory`, by their relative paths.
+pub fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = BTreeMap::new();
+    for entry in fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let (path, name) = (entry.path(), PathBuf::from(entry.file_name()));
+        if path.is_dir() {
+            files
+                .extend(read_tree(&path).into_iter().map(|(file_name, bytes)| (name.join(file_name), bytes)));
+        } else {
+            files.insert(name, fs::read(path).unwrap());
+        }
+    }
+    files
+}
+
+fn wait_for_height(network: &ListNetwork, height: u64) {
+    wait_until("the node has mined", || {
+        (fetch_tip(&network.nodes[0].1)?["height"].as_u64()? >= height).then_some(())
+    });
+}
+
+fn stop_node(network: &mut ListNetwork) {
+    assert!(network.nodes[0].0.stop_with_signal(Signal::TERM).success());
+}
+
+#[test]
+fn a_backup_of_a_mining_node_restores_its_key_and_a_tip_that_it_had() {
+    let mut network = ListNetwork::start(1, "--mine --mining-interval 5ms");
+    wait_for_height(&network, 4010);
+    let tip = network.workspace.run_json(BACKUP_COMMAND, 0)["tip"].clone();
+    let (height, keys) = (tip["height"].as_u64().unwrap(), network.get_address(0)[..128].to_owned());
+    assert!(height >= 4010, "{tip}");
+    wait_for_height(&network, height + 10);
+    network.workspace.assert_error(RESTORE_COMMAND, &["in use", "stop the node"]);
+    stop_node(&mut network);
+    let workspace = &network.workspace;
+    let view = StoreView::open(workspace.get_path("data-0")).unwrap();
+    assert_eq!(tip["hash"], view.read_record(height).unwrap().hash.to_string());
+    assert_eq!(workspace.run_json("verify-store --data-directory backup", 0)["is_end_verified"], true);
+    let mut command = Command::new("sha256sum");
+    command.args(["--check", "--quiet", "manifest.sha256"]).current_dir(workspace.get_path("backup"));
+    assert!(command.status().unwrap().success());
+
+    workspace.write_file("data-0/1-1.overflow", "queued transactions");
+    workspace.write_file("data-0/node.key", "another key");
+    assert_eq!(workspace.run_json(RESTORE_COMMAND, 0)["old_directory"], "data-0/old.1");
+    assert_eq!(StoreView::open(workspace.get_path("data-0/old.1")).unwrap().get_tip(), view.get_tip());
+    assert_eq!(workspace.read_file("data-0/old.1/node.key"), b"another key");
+    assert_eq!(workspace.read_file("data-0/1-1.overflow"), b"queued transactions");
+    workspace.run_command("restore --backup-directory backup --data-directory data-1", 0);
+    for name in ["backup/node.key", "data-0/node.key"] {
+        assert_eq!(workspace.get_path(name).metadata().unwrap().permissions().mode() & 0o077, 0, "{name}");
+    }
+    for (_, node) in [0, 1].map(|index| network.spawn_node(index, "")) {
+        assert_eq!(node["tip"], tip);
+        assert!(node["peer"].as_str().unwrap().starts_with(&keys), "{node}");
+    }
+}
+
+#[test]
+fn backups_during_reorgs_and_merges_restore_to_committed_tips() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 100 --output-directory data", 0);
+    let consensus = StoreView::open(workspace.get_path("data")).unwrap().consensus().clone();
+    let limits =
+        Limits { tail_byte_count: 3000, segment_block_count: 64, segment_count: 4, ..Limits::default() };
+    let store = Store::open_with_limits(workspace.get_path("data"), &consensus, limits).unwrap();
+    let (mut hashes, mut merge_count) = (HashSet::from([store.view().get_tip().hash]), 0);
+    let create_backup = |index| {
+        workspace.run_json(&format!("backup --data-directory data --output-directory backup-{index}"), 0)
+    };
+    let reports = thread::scope(|scope| {
+        let backups = scope.spawn(|| Vec::from_iter((0..20).map(create_backup)));
+        for round in (0u64..).take_while(|round| *round < 50 || !backups.is_finished()) {
+            // The chain grows by one block in each round, and every other round replaces 10.
+            let (view, depth) = (store.view(), round % 2 * 10);
+            let fork_height = view.tip_height() - depth;
+            let mut chain = MemoryChain::fork(view as Arc<dyn ChainView>, fork_height).unwrap();
+            for _ in 0..=depth {
+                let transactions = vec![Transaction(round.to_le_bytes().to_vec())];
+                chain.mine_block(chain.state().tip().header.timestamp + 60, transactions);
+            }
+            hashes.insert(
+                store.commit(fork_height, read_blocks(&chain, fork_height).unwrap()).unwrap().get_tip().hash,
+            );
+            merge_count += u32::from(store.merge_segments().unwrap());
+        }
+        backups.join().unwrap()
+    });
+    assert!(merge_count > 0);
+    for (index, report) in reports.iter().enumerate() {
+        workspace
+            .run_command(&format!("restore --backup-directory backup-{index} --data-directory restored"), 0);
+        assert_eq!(workspace.run_json("verify-store --data-directory restored", 0)["tip"], report["tip"]);
+        assert!(hashes.contains(&report["tip"]["hash"].as_str().unwrap().parse().unwrap()), "{report}");
+    }
+}
+
+#[test]
+fn a_backup_with_any_truncated_missing_or_altered_file_is_refused() {
+    let mut network = ListNetwork::start(1, "--mine --mining-interval 5ms");
+    network.publish_list("--key-file publisher.key", &[network.get_address(0)]);
+    wait_for_height(&network, 4010);
+    let data_path = network.workspace.get_path("data-0");
+    share_history(&data_path, data_path.join(KEPT_CHAIN_NAME)).unwrap();
+    network.workspace.run_command(BACKUP_COMMAND, 0);
+    stop_node(&mut network);
+    let (workspace, expected_files) = (&network.workspace, read_tree(&data_path));
+    let files = read_tree(&workspace.get_path("backup"));
+    for name in ["node.key", "peer-list.toml", "manifest.json", &format!("{KEPT_CHAIN_NAME}/chain.log")] {
+        assert!(files.contains_key(Path::new(name)), "{name}");
+    }
+    for (name, bytes) in &files {
+        let (path, length) = (workspace.get_path("backup").join(name), bytes.len());
+        let mut altered = bytes.clone();
+        altered[length / 2] ^= 1;
+        // The ends of a log's frames and of a text's lines are the cuts that are hardest to detect.
+        let is_boundary =
+            |offset: &usize| bytes[*offset..].starts_with(b"SBLG") || bytes[*offset - 1] == b'\n';
+        let lengths = (1..length).rev().filter(is_boundary).take(2).chain([0, length - 1]);
+        let contents =
+            lengths.map(|length| bytes[..length].to_vec()).chain([altered, [bytes, &b"\n"[..]].concat()]);
+        for content in contents.map(Some).chain([None]) {
+            content
+                .as_ref()
+                .map_or_else(|| fs::remove_file(&path), |content| fs::write(&path, content))
+                .unwrap();
+            for command in [RESTORE_COMMAND, "verify-store --data-directory backup"] {
+                let status = workspace.build_command(command).output().unwrap().status;
+                assert_eq!(
+                    status.code(),
+                    Some(1),
+                    "{command}: {name:?} has {:?} of {length} bytes",
+                    content.map(|bytes| bytes.len())
+                );
+            }
+            assert!(read_tree(&data_path) == expected_files, "{name:?}");
+        }
+        fs::write(&path, bytes).unwrap();
+    }
+    workspace.run_command("restore --backup-directory backup --data-directory restored", 0);
+    assert!(
+        read_tree(&workspace.get_path("restored").join(KEPT_CHAIN_NAME)).contains_key(Path::new("chain.log"))
+    );
+    workspace.run_command("verify-store --data-directory restored", 0);
+}
+
+#[test]
+fn a_backup_replaces_nothing_and_fails_on_a_damaged_segment() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 5000 --output-directory data-0", 0);
+    workspace.run_command(BACKUP_COMMAND, 0);
+    let expected_files = read_tree(&workspace.get_path("backup"));
+    workspace.assert_error(BACKUP_COMMAND, &["not empty"]);
+    workspace.assert_error("backup --data-directory backup --output-directory backup", &["not empty"]);
+    workspace.assert_error("restore --backup-directory backup --data-directory backup/.", &["are both"]);
+    assert!(read_tree(&workspace.get_path("backup")) == expected_files);
+
+    fs::create_dir(workspace.get_path("second")).unwrap();
+    let command = "backup --data-directory data-0 --output-directory second";
+    let lock = fs::File::open(workspace.get_path("second")).unwrap();
+    lock.lock().unwrap();
+    workspace.assert_error(command, &["another backup"]);
+    lock.unlock().unwrap();
+    let (name, mut bytes) = expected_files.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let name = name.to_str().unwrap();
+    bytes[500_000] ^= 1;
+    workspace.write_file(&format!("data-0/{name}"), bytes);
+    workspace.assert_error(command, &[name, "damaged"]);
+    assert_eq!(read_tree(&workspace.get_path("second")).len(), 0);
+    workspace.run_command(RESTORE_COMMAND, 0);
+    workspace.run_command(command, 0);
+}
+
+#[test]
+fn a_key_outside_the_data_directory_is_backed_up_and_never_replaced() {
+    let mut network = ListNetwork::start(1, "");
+    network.workspace.run_command("key generate external.key", 0);
+    network.restart_node(0, "--key-file external.key");
+    stop_node(&mut network);
+    let workspace = &network.workspace;
+    let rename_file =
+        |name, new_name| fs::rename(workspace.get_path(name), workspace.get_path(new_name)).unwrap();
+    rename_file("external.key", "moved.key");
+    workspace.assert_error(BACKUP_COMMAND, &["external.key", "--key-file"]);
+    workspace
+        .assert_error(&format!("{BACKUP_COMMAND} --key-file publisher.key"), &["publisher.key has the key"]);
+    rename_file("moved.key", "external.key");
+    workspace.run_command(BACKUP_COMMAND, 0);
+    rename_file("external.key", "moved.key");
+    workspace.assert_error(&format!("{RESTORE_COMMAND} --key-file publisher.key"), &["never replaced"]);
+    assert!(workspace.run_command(RESTORE_COMMAND, 0).stdout.contains("repeat this with --key-file"));
+    for _ in 0..2 {
+        workspace.run_command(&format!("{RESTORE_COMMAND} --key-file external.key"), 0);
+        assert_eq!(workspace.read_file("external.key"), workspace.read_file("moved.key"));
+    }
+}
+
+#[test]
+fn a_restore_does_not_mix_networks() {
+    let mut network = ListNetwork::start(1, "");
+    network.publish_list("--key-file publisher.key", &[network.get_address(0)]);
+    stop_node(&mut network);
+    let workspace = &network.workspace;
+    workspace.run_command("generate --blocks 10 --output-directory other --name other", 0);
+    workspace.run_command("backup --data-directory other --output-directory backup", 0);
+    for _ in 0..2 {
+        let expected_files = read_tree(&workspace.get_path("data-0"));
+        workspace.assert_error(RESTORE_COMMAND, &["another network"]);
+        assert!(read_tree(&workspace.get_path("data-0")) == expected_files);
+        workspace.write_file("data-0/chain.log", "damaged");
+    }
+}
+
+#[test]
+fn a_restore_keeps_the_newer_of_two_lists_and_every_rotation() {
+    let mut network = ListNetwork::start(1, "");
+    let peers = [network.get_address(0)];
+    network.workspace.run_command("key generate next.key", 0);
+    for (name, flags) in [
+        ("first", "--key-file publisher.key --version 1"),
+        ("second", "--key-file publisher.key --version 2"),
+        ("rotated", "--key-file next.key --previous-key-file publisher.key --version 3"),
+    ] {
+        network.publish_list(flags, &peers);
+        network
+            .workspace
+            .run_command(&format!("backup --data-directory data-0 --output-directory {name}"), 0);
+    }
+    stop_node(&mut network);
+    let workspace = &network.workspace;
+    copy_directory(&workspace.get_path("history"), &workspace.get_path("retired"));
+    let command =
+        "peer-list sign --key-file publisher.key --version 9 --output retired/peer-list.toml --peer";
+    workspace.run_command(&format!("{command} {}", peers[0]), 0);
+    let steps = [
+        ("first", 1),
+        ("second", 2),
+        ("first", 2),
+        ("retired", 9),
+        ("rotated", 3),
+        ("retired", 3),
+        ("first", 3),
+    ];
+    for (name, expected_version) in steps {
+        workspace.run_command(&format!("restore --backup-directory {name} --data-directory data-1"), 0);
+        let (_process, node) = network.spawn_node(1, "");
+        assert_eq!(fetch_status(&node)["peer_list_version"], expected_version, "{name}");
+    }
+}
+
+#[test]
+fn a_node_that_starts_on_a_copy_of_a_backup_removes_the_manifest() {
+    let network = ListNetwork::start(1, "");
+    network.workspace.run_command("backup --data-directory data-0 --output-directory data-1", 0);
+    drop(network.spawn_node(1, ""));
+    assert_eq!(
+        network.workspace.run_json("verify-store --data-directory data-1", 0)["is_end_verified"],
+        false
+    );
+}
