@@ -243,7 +243,7 @@ fn replace_keys(deployment: &mut Deployment) -> u64 {
     let version = deployment.publish_list(&[]);
     deployment.change_setting(0, "# peer_list", "peer_list");
     deployment.expect_peers("app.toml", version, [0, 2]);
-    let version = deployment.publish_list(&[("$KEY_3@node-c", "$KEY_2@node-b")]);
+    let version = deployment.publish_list(&[("$KEY_3@192.0.2.3", "$KEY_2@node-b.example")]);
     deployment.expect_peers("app.toml", version, [0, 1]);
 
     let rotation_flags = "--key-file next.key --previous-key-file publisher.key";
