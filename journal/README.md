@@ -11,7 +11,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 3. **How claims travel.** [transport](transport.md), [datagram-claims](datagram-claims.md), [relayed-claims](relayed-claims.md), [relay-capacity](relay-capacity.md).
 4. **Overload.** [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
    [node-scheduler](node-scheduler.md) divides a node's time.
-5. **The node.** [storage](storage.md), [readiness](readiness.md), [catch-up](catch-up.md), [peer-network](peer-network.md).
+5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [catch-up](catch-up.md), [peer-network](peer-network.md).
 6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [signed-lists](signed-lists.md).
 7. **How it is checked.** [checks-that-can-fail](checks-that-can-fail.md), [simulator-judge](simulator-judge.md), [mutation-testing](mutation-testing.md).
 
@@ -61,7 +61,8 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [performance-0.2](performance-0.2.md) | The figures of 0.2.0 | [relay-load](relay-load.md) |
 | [population-model](population-model.md) | Overload on a virtual clock | |
 | [prover-speed](prover-speed.md) | Prover CPU per sync | |
-| [readiness](readiness.md) | When a node vouches for its tip | |
+| [readiness](readiness.md) | When a node vouches for its tip | partly: [readiness-by-proof](readiness-by-proof.md) |
+| [readiness-by-proof](readiness-by-proof.md) | Auditing a heavier claim, and the start with an old disk | |
 | [relay-capacity](relay-capacity.md) | The capacity of relayed claims | |
 | [relay-carrier](relay-carrier.md) | The carrier of relayed claims | |
 | [relay-load](relay-load.md) | Relayed claims on separate machines | partly: [relay-capacity](relay-capacity.md) |

@@ -15,7 +15,7 @@ pub(crate) const DEFAULT_PEER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Everything that [`crate::Node::start`] needs.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
-    /// The network. Its `peers` are the seeds; a node without seeds is ready alone.
+    /// The network. Its `peers` are the seeds; a node that knows no other peers is ready alone.
     pub network: NetworkFile,
     /// The peers of wallets that are not seeds. Without a signed list, the node relays their claims and the seeds'.
     pub relayed_peers: Vec<PeerAddress>,
@@ -78,7 +78,7 @@ pub struct PeerConfig {
     pub timeout: Duration,
     /// The mean time between replacements of one outbound peer, which reconnect partitions.
     pub rotation_interval: Duration,
-    /// How long a syncing node that hears only a minority of its seeds, and has no recent tip that a
+    /// How long a syncing node that hears only a minority of the peers that it knows, and has no recent tip that a
     /// ready peer confirms, waits before it becomes ready.
     pub minority_timeout: Duration,
     /// The bytes of headers and transactions that the node stores for chains not yet shown to reach the
@@ -110,6 +110,6 @@ impl Default for PeerConfig {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MinerConfig {
     /// The mean wait, until the difficulty has grown 1,024-fold. By default the miner keeps a constant
-    /// hash rate instead: one block per block interval at its first block's difficulty.
+    /// hash rate instead: one block per block interval at its first block's difficulty, or at the one before a recent outage.
     pub block_interval: Option<Duration>,
 }

@@ -19,12 +19,11 @@ use tokio::sync::{Notify, mpsc, watch};
 
 use crate::{
     Clock, NodeMetrics, PeerListStore, Problem, ProblemSet, Snapshot, SubmitError,
-    known_tips::KnownTips,
     lost_peers::{LostPeers, PeerIdentity},
     monitor::Monitor,
     peer::{Peer, PeerError, protocol::SyncStatus},
     pool::{Origin, RankClass, TransactionPool},
-    readiness::{ChainProgress, SeedReports},
+    readiness::{ChainProgress, KnownTips, SeedReports},
 };
 
 /// The number of reorgs that [`NodeHandle::list_reorgs`] keeps.

@@ -15,7 +15,6 @@ pub mod duration;
 mod events;
 mod handle;
 pub mod http;
-mod known_tips;
 mod lost_peers;
 mod metrics;
 mod miner;

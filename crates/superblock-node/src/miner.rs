@@ -1,8 +1,9 @@
-//! The rate-limited miner. It mines only while the node is ready or awaits a seed's fork, and its clock is not disputed.
+//! The rate-limited miner. It mines only while the node is ready or awaits a heavier chain's blocks, and its clock is not disputed.
 
 use std::{sync::Arc, time::Duration};
 
 use superblock_chain::{ChainState, ChainView, Hash, Transaction, Work, payload};
+use superblock_proof::Prover;
 use superblock_store::{Block, StoreError};
 use tokio::time::{sleep, timeout};
 
@@ -10,6 +11,7 @@ use crate::{
     MinerConfig, NodeEvent, Snapshot,
     blocking::run_blocking,
     chain_service::{ChainService, StagedBranch},
+    clock::MiningClock,
     readiness::ClockStatus,
     sync::MAXIMUM_CLOCK_DRIFT,
 };
@@ -25,6 +27,8 @@ const UNREADY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// An interval below the network's raises the difficulty without bound. Beyond this factor the
 /// interval grows instead of the hash rate.
 const MAXIMUM_HASH_RATE_GROWTH: f64 = 1024.0;
+/// The depth, in half-lives, to which a starting miner searches for an outage. Up to that depth the difficulty may still be recovering.
+const OUTAGE_SEARCH_HALF_LIVES: u64 = 64;
 
 /// The result of one job.
 enum Progress {
@@ -37,13 +41,14 @@ enum Progress {
 }
 
 pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
-    let mut first_difficulty: Option<Work> = None;
+    let (snapshot, mut clock) = (wait_for_mining_tip(&chain).await, MiningClock::default());
+    let reference_difficulty = run_blocking(move || find_reference_difficulty(snapshot.prover())).await;
     loop {
-        run_jobs(&chain, fill_timestamp_gap).await;
+        run_jobs(&chain, &mut clock, fill_timestamp_gap).await;
         let snapshot = chain.handle.load_snapshot();
-        let (consensus, tip) = (snapshot.view().consensus(), snapshot.prover().sealed_tip().header);
-        let difficulty = consensus.compute_difficulty(tip.height + 1, tip.timestamp);
-        let relative_difficulty = difficulty as f64 / *first_difficulty.get_or_insert(difficulty) as f64;
+        let consensus = snapshot.view().consensus();
+        let relative_difficulty =
+            compute_next_difficulty(snapshot.prover()) as f64 / reference_difficulty as f64;
         let mean_seconds = config
             .block_interval
             .map_or(consensus.parameters().block_interval as f64 * relative_difficulty, |interval| {
@@ -52,19 +57,41 @@ pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
         drop(snapshot);
         let seconds = -mean_seconds * (1.0 - rand::random::<f64>()).ln();
         sleep(Duration::try_from_secs_f64(seconds.abs()).unwrap_or(Duration::MAX)).await;
-        run_jobs(&chain, mine_block).await;
+        run_jobs(&chain, &mut clock, mine_block).await;
     }
 }
 
-/// Runs `job` on the current tip until it is finished.
+fn compute_next_difficulty(prover: &Prover) -> Work {
+    let tip = prover.sealed_tip().header;
+    prover.view().consensus().compute_difficulty(tip.height + 1, tip.timestamp)
+}
+
+/// Returns the difficulty that the miner solves once in a block interval. The blocks that fill an outage have maximal timestamp
+/// steps and lower the difficulty, which recovers only if the miners keep their earlier hash rate.
+fn find_reference_difficulty(prover: &Prover) -> Work {
+    let (view, consensus) = (prover.view(), prover.view().consensus());
+    let depth = OUTAGE_SEARCH_HALF_LIVES.saturating_mul(consensus.parameters().half_life);
+    (view.tip_height().saturating_sub(depth) + 1..=view.tip_height())
+        .filter_map(|height| Some(view.read_record(height).ok()?.header))
+        .filter(|header| header.timestamp - header.parent_timestamp == consensus.maximum_timestamp_step())
+        .map(|header| consensus.compute_block_work(&header))
+        .fold(compute_next_difficulty(prover), Work::max)
+}
+
+/// Runs `job` on the current tip, with the Unix time of `clock`, until it is finished.
 async fn run_jobs(
     chain: &Arc<ChainService>,
-    job: fn(&Arc<ChainService>, ChainState, &Snapshot) -> Result<Progress, StoreError>,
+    clock: &mut MiningClock,
+    job: fn(&Arc<ChainService>, ChainState, &Snapshot, u64) -> Result<Progress, StoreError>,
 ) {
     loop {
         let (service, snapshot) = (chain.clone(), wait_for_mining_tip(chain).await);
-        let load_state = |snapshot: &Snapshot| ChainState::load(&**snapshot.view(), snapshot.tip().height);
-        match run_blocking(move || job(&service, load_state(&snapshot)?, &snapshot)).await {
+        let now = read_undisputed_time(chain, clock);
+        let run_job = move || {
+            let Some(now) = now else { return Ok(Progress::AwaitingClock) };
+            job(&service, ChainState::load(&**snapshot.view(), snapshot.tip().height)?, &snapshot, now)
+        };
+        match run_blocking(run_job).await {
             Ok(Progress::Finished) => return,
             Ok(Progress::Unfinished) | Err(StoreError::StaleBranch { .. }) => continue,
             Ok(Progress::AwaitingClock) => {}
@@ -95,10 +122,10 @@ async fn wait_for_mining_tip(chain: &ChainService) -> Arc<Snapshot> {
 }
 
 /// Returns the Unix time unless the seeds dispute it. Readiness alone would notice a step too late.
-fn read_undisputed_time(chain: &ChainService) -> Option<u64> {
+fn read_undisputed_time(chain: &ChainService, clock: &mut MiningClock) -> Option<u64> {
     let local = chain.handle.clock().take_sample();
     let clock_status = chain.handle.lock_seed_reports().classify_clock(local);
-    matches!(clock_status, ClockStatus::Confirmed | ClockStatus::Undisputed).then_some(local.unix_seconds)
+    matches!(clock_status, ClockStatus::Confirmed | ClockStatus::Undisputed).then(|| clock.filter_time(local))
 }
 
 /// Mines empty blocks in maximal timestamp steps until the clock is within one step.
@@ -106,8 +133,8 @@ fn fill_timestamp_gap(
     chain: &Arc<ChainService>,
     mut state: ChainState,
     _: &Snapshot,
+    now: u64,
 ) -> Result<Progress, StoreError> {
-    let Some(now) = read_undisputed_time(chain) else { return Ok(Progress::AwaitingClock) };
     let mut branch = chain.begin_branch(state.tip().header.height, state.tip().hash)?;
     let mut is_solved = true;
     while is_solved && state.clamp_timestamp(now) < now && branch.count_blocks() < GAP_COMMIT_BLOCK_LIMIT {
@@ -128,13 +155,13 @@ fn mine_block(
     chain: &Arc<ChainService>,
     mut state: ChainState,
     snapshot: &Snapshot,
+    now: u64,
 ) -> Result<Progress, StoreError> {
-    let Some(now) = read_undisputed_time(chain) else { return Ok(Progress::AwaitingClock) };
     if state.clamp_timestamp(now) < now {
-        return fill_timestamp_gap(chain, state, snapshot).map(|_| Progress::Unfinished);
+        return fill_timestamp_gap(chain, state, snapshot, now).map(|_| Progress::Unfinished);
     }
     // Any margin below the limit of validation would let one accepted block stop every miner.
-    if state.clamp_timestamp(now) > now + MAXIMUM_CLOCK_DRIFT.as_secs() {
+    if state.clamp_timestamp(now) > (chain.handle.clock().read_time() + MAXIMUM_CLOCK_DRIFT).as_secs() {
         return Ok(Progress::AwaitingClock);
     }
     let transactions = chain.handle.pool().select_payload(&**snapshot.view())?;
@@ -178,4 +205,33 @@ fn commit_blocks(chain: &ChainService, branch: StagedBranch) -> Result<Progress,
     }
     chain.handle.metrics().mined_block_count.inc_by(block_count);
     Ok(Progress::Finished)
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_chain::{Consensus, MemoryChain, Parameters};
+    use superblock_testkit::chains::build_prover;
+
+    use super::*;
+
+    #[test]
+    fn reference_difficulty_is_the_one_before_an_outage_until_the_difficulty_exceeds_it() {
+        let mut chain = MemoryChain::new(Consensus::new(Parameters::default()).unwrap());
+        let maximum_step = chain.consensus().maximum_timestamp_step();
+        let mut mine_blocks = |block_count, step_seconds| {
+            for _ in 0..block_count {
+                chain.mine_block(chain.state().tip().header.timestamp + step_seconds, Vec::new());
+            }
+            let prover = build_prover(chain.clone());
+            (compute_next_difficulty(&prover), find_reference_difficulty(&prover))
+        };
+        assert_eq!(mine_blocks(100, 60), (16, 16));
+        assert_eq!(mine_blocks(480, maximum_step), (2, 16));
+        assert_eq!(mine_blocks(1000, 1), (2, 16));
+        let (difficulty, reference_difficulty) = mine_blocks(4000, 1);
+        assert!(
+            difficulty > 16 && reference_difficulty == difficulty,
+            "{difficulty}, {reference_difficulty}"
+        );
+    }
 }

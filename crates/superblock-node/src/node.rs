@@ -112,7 +112,8 @@ impl Node {
         sockets.source_ip = config.peers.source_ip;
         let listen_address = sockets.address();
         let (http_listener, http_address) = config.http_address.map(bind_socket).transpose()?.unzip();
-        let context = Arc::new(SyncContext::new(chain.clone(), &config));
+        let (event_sender, chain_events) = mpsc::unbounded_channel();
+        let context = Arc::new(SyncContext::new(chain.clone(), &config, event_sender));
         record_kept_work(&context);
         let (handle, metrics, mut tasks) = (chain.handle.clone(), ServerMetrics::default(), JoinSet::new());
         // Nothing may fail after this, because the server accepts transactions.
@@ -124,7 +125,9 @@ impl Node {
             config.server_limits,
         );
         tasks.spawn(server.map_err(NodeError::Server)?);
-        tasks.spawn(PeerNetwork::new(context.clone(), &config, listen_address).run(inbox.inbound_peers));
+        tasks.spawn(
+            PeerNetwork::new(context.clone(), chain_events, &config, listen_address).run(inbox.inbound_peers),
+        );
         tasks.spawn(announce_transactions(handle.clone()));
         tasks.spawn(run_surveys(handle.clone(), config.peers.source_ip));
         tasks.spawn(run_watchdog(chain.clone()));

@@ -33,12 +33,12 @@ struct Entry {
     last_failure_time: Option<Instant>,
 }
 
-/// Who supplied an address: the network group of a public peer, the IP address of another peer, or the signed list.
+/// Who supplied an address: the network group of a public peer, the IP address of another peer, or the node's own files.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Source {
     Public(NetworkGroup),
     Private(IpAddr),
-    SignedList,
+    Known,
 }
 
 impl From<IpAddr> for Source {
@@ -150,12 +150,12 @@ impl AddressBook {
         );
     }
 
-    /// Adds the `peers` of the signed list. Failures remove them like other discovered addresses.
-    pub fn insert_listed(&mut self, peers: &[PeerAddress]) {
+    /// Adds listed or remembered `peers`. Failures remove them like other discovered addresses.
+    pub fn insert_known(&mut self, peers: &[PeerAddress]) {
         for peer in peers {
             self.insert_entry(
                 peer.clone().remove_signing_key(),
-                Entry { source: Some(Source::SignedList), ..Entry::default() },
+                Entry { source: Some(Source::Known), ..Entry::default() },
             );
         }
     }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use superblock_chain::{BlockReference, Work};
+use superblock_chain::BlockReference;
 use superblock_net::transport::ByteCounter;
 use superblock_wire::{PeerAddress, PublicKey, encode};
 use tokio::{
@@ -69,20 +69,8 @@ pub(crate) struct Peer {
     pub advertised_address: OnceLock<GossipAddress>,
     pub announcement: watch::Sender<Announcement>,
     pub pool_sequence: watch::Sender<u64>,
-    /// Whether the current attempt has found a fork point that is a full batch or more below the stored tip.
-    pub has_deep_fork: AtomicBool,
-    /// Whether the current attempt has proved more work for a chain that replaces over k stored blocks.
-    pub replaces_stable_block: AtomicBool,
-    /// Whether a response with bodies has begun to arrive in the current attempt.
-    pub has_body_bytes: AtomicBool,
-    /// The id of the peer whose download `validated_header_count` describes.
-    pub leader_id: AtomicU64,
-    /// The headers validated in the current attempt to follow this peer.
-    pub validated_header_count: AtomicU64,
     /// The last validated header of the current attempt, once it has shown more work than the stored chain.
     pub proven_tip: Mutex<Option<BlockReference>>,
-    /// The work of the last block, with its body, that the latest attempt to follow this peer staged, or 0.
-    pub staged_work: Mutex<Work>,
     /// The timestamp of the block at which the last attempt was deferred, or 0.
     pub deferred_timestamp: AtomicU64,
     /// Whether the first request for an outbound peer's time is unanswered.
@@ -126,13 +114,7 @@ impl Peer {
             advertised_address: OnceLock::new(),
             announcement: watch::Sender::new(announcement),
             pool_sequence: watch::Sender::new(0),
-            has_deep_fork: AtomicBool::new(false),
-            replaces_stable_block: AtomicBool::new(false),
-            has_body_bytes: AtomicBool::new(false),
-            leader_id: AtomicU64::new(id),
-            validated_header_count: AtomicU64::new(0),
             proven_tip: Mutex::default(),
-            staged_work: Mutex::default(),
             deferred_timestamp: AtomicU64::new(0),
             is_leader: AtomicBool::new(false),
             response_byte_count: AtomicU64::new(0),
@@ -193,22 +175,6 @@ impl Peer {
     /// Returns the bytes that have arrived on the connection, incomplete messages included.
     pub fn count_received_bytes(&self) -> u64 {
         self.byte_counter.get().map_or(0, ByteCounter::received_byte_count)
-    }
-
-    /// Takes over the progress of the download that `leader` leads, which obtains this peer's blocks.
-    pub fn copy_progress(&self, leader: &Self) {
-        let (proven_tip, staged_work) = (*leader.proven_tip.lock(), *leader.staged_work.lock());
-        *self.proven_tip.lock() = proven_tip;
-        *self.staged_work.lock() = staged_work;
-        self.has_deep_fork.store(leader.has_deep_fork.load(Relaxed), Relaxed);
-        self.replaces_stable_block.store(leader.replaces_stable_block.load(Relaxed), Relaxed);
-        self.has_body_bytes.store(leader.has_body_bytes.load(Relaxed), Relaxed);
-        self.leader_id.store(leader.id, Relaxed);
-        self.validated_header_count.store(leader.validated_header_count.load(Relaxed), Relaxed);
-    }
-
-    pub fn record_validated_headers(&self, header_count: usize) {
-        self.validated_header_count.fetch_add(header_count as u64, Relaxed);
     }
 }
 

@@ -8,6 +8,7 @@ mod network;
 mod own_key_seeds;
 pub mod protocol;
 mod relay;
+mod remembered_peers;
 mod requested_ids;
 mod responder;
 mod selection;

@@ -1,6 +1,7 @@
 //! The task that opens, accepts and ends peer connections, and announces the node's state.
 
 use std::{
+    collections::HashSet,
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
@@ -26,6 +27,7 @@ use super::{
         SyncStatus,
     },
     relay::TransactionRelay,
+    remembered_peers::RememberedPeers,
     responder::respond_from_node,
     selection::PeerSelector,
     survey::sample_clock,
@@ -33,7 +35,7 @@ use super::{
 use crate::{
     NodeConfig, PeerConfig,
     descriptors::fit_reserved_count,
-    readiness::ReadinessMonitor,
+    readiness::{ChainEvent, ReadinessMonitor},
     sync::{SyncContext, follow_peer},
 };
 
@@ -42,7 +44,7 @@ const SYNCING_TICK: Duration = Duration::from_millis(25);
 const READY_TICK: Duration = Duration::from_millis(250);
 /// A connection that lasted this long resets its address's backoff.
 const STABLE_DURATION: Duration = Duration::from_secs(30);
-/// How often the listed peers return to the address book while no seed answers.
+/// How often the known peers return to the address book, from which failures remove them.
 const LIST_INTERVAL: Duration = Duration::from_secs(2);
 /// The inbound connections that may wait for their `Hello`. A further one replaces the oldest of the source with most.
 const MAXIMUM_OPENING_COUNT: usize = 256;
@@ -87,6 +89,9 @@ pub(crate) struct PeerNetwork {
     seeds: watch::Receiver<Vec<PeerAddress>>,
     own_key_seeds: Arc<OwnKeySeeds>,
     monitor: ReadinessMonitor,
+    remembered_peers: RememberedPeers,
+    /// The listed and remembered peers that are no seeds, which a node with discovery dials until it has caught up.
+    known_peers: Vec<PeerAddress>,
     relay: Arc<TransactionRelay>,
     announcement: watch::Sender<Announcement>,
     tasks: JoinSet<ConnectionEvent>,
@@ -96,9 +101,14 @@ pub(crate) struct PeerNetwork {
 }
 
 impl PeerNetwork {
-    /// Returns the network of a node that listens on `listen_address`. A node without seeds is
-    /// ready when this returns.
-    pub fn new(context: Arc<SyncContext>, node_config: &NodeConfig, listen_address: SocketAddr) -> Self {
+    /// Returns the network of a node that listens on `listen_address`. `chain_events` receives those of `context`. A node that
+    /// knows no peers is ready when this returns, unless it mines and its tip is old.
+    pub fn new(
+        context: Arc<SyncContext>,
+        chain_events: mpsc::UnboundedReceiver<ChainEvent>,
+        node_config: &NodeConfig,
+        listen_address: SocketAddr,
+    ) -> Self {
         let (config, key) = (node_config.peers, node_config.key_pair.public_key());
         context.chain.handle.replace_seeds(node_config.network.peers.clone());
         let socket_address = config.advertised_address.unwrap_or(listen_address);
@@ -113,7 +123,9 @@ impl PeerNetwork {
                 socket_address,
                 config.can_have_replicas,
             )),
-            monitor: ReadinessMonitor::new(context.clone(), config),
+            monitor: ReadinessMonitor::new(context.clone(), chain_events, node_config),
+            remembered_peers: RememberedPeers::load(context.chain.clone(), key),
+            known_peers: Vec::new(),
             announcement: watch::Sender::new(Announcement::from_genesis(&node_config.network.consensus)),
             relay: Arc::default(),
             tasks: JoinSet::new(),
@@ -123,6 +135,7 @@ impl PeerNetwork {
             context,
         };
         network.apply_seeds();
+        network.begin_dials(&[]);
         network.update_status(&[]);
         network
     }
@@ -134,10 +147,8 @@ impl PeerNetwork {
         loop {
             operation.record_progress();
             let peers = self.list_peers();
-            self.add_listed_peers(&peers);
-            while let Some(address) = self.selector.begin_dial(&peers, Instant::now()) {
-                self.open_outbound(address);
-            }
+            self.begin_dials(&peers);
+            self.remembered_peers.update_peers(&peers, Instant::now());
             let tick =
                 if self.update_status(&peers) == SyncStatus::Ready { READY_TICK } else { SYNCING_TICK };
             drop(peers);
@@ -164,17 +175,41 @@ impl PeerNetwork {
         self.context.chain.handle.list_connections()
     }
 
-    /// Lets a node whose seeds are gone, as after their keys were replaced, find the peers of the signed list.
-    fn add_listed_peers(&mut self, peers: &[Arc<Peer>]) {
+    fn begin_dials(&mut self, peers: &[Arc<Peer>]) {
+        self.add_known_peers(peers);
+        while let Some(address) = self.selector.begin_dial(peers, Instant::now()) {
+            self.open_outbound(address);
+        }
+    }
+
+    /// Lets a starting node hear the peers that it knows, and a node whose seeds are gone, as after their keys were replaced,
+    /// find the peers of the signed list.
+    fn add_known_peers(&mut self, peers: &[Arc<Peer>]) {
         let (book, now) = (&mut self.selector.book, Instant::now());
-        if self.config.is_discovery_enabled
-            && now >= self.next_list_time
-            && book.have_all_seeds_failed()
+        if !self.config.is_discovery_enabled || now < self.next_list_time {
+            return;
+        }
+        self.next_list_time = now + LIST_INTERVAL;
+        if !self.monitor.has_caught_up() {
+            book.insert_known(&self.known_peers);
+        }
+        if book.have_all_seeds_failed()
             && !peers.iter().filter_map(|peer| peer.address.as_ref()).any(|address| book.is_seed(address))
         {
-            self.next_list_time = now + LIST_INTERVAL;
-            book.insert_listed(&self.context.chain.handle.peer_list().get_signed_peers());
+            book.insert_known(&self.context.chain.handle.peer_list().get_signed_peers());
         }
+    }
+
+    fn update_known_peers(&mut self) {
+        let seeds = self.selector.book.list_seeds();
+        let excluded_keys =
+            HashSet::<_>::from_iter(seeds.map(|seed| seed.key).chain([self.own_key_seeds.key]));
+        let listed_peers = self.context.chain.handle.peer_list().get_peers();
+        self.known_peers = (listed_peers.iter().chain(self.remembered_peers.list_addresses()))
+            .filter(|peer| self.config.is_discovery_enabled && !excluded_keys.contains(&peer.key))
+            .cloned()
+            .collect();
+        self.monitor.set_known_keys(self.known_peers.iter().map(|peer| peer.key).collect());
     }
 
     fn apply_seeds(&mut self) {
@@ -186,6 +221,7 @@ impl PeerNetwork {
         book.replace_seeds(&self.own_key_seeds.select_seeds(&self.seeds.borrow_and_update()));
         old_seeds.iter().filter(|peer| !is_seed(book, peer)).for_each(|peer| peer.close(PeerError::Evicted));
         self.publish_seed_keys();
+        self.update_known_peers();
     }
 
     /// Makes the readiness depend on the seeds that may be other machines.
@@ -197,8 +233,7 @@ impl PeerNetwork {
     /// Decides the readiness, publishes it to clients and announces it with the tip.
     fn update_status(&mut self, peers: &[Arc<Peer>]) -> SyncStatus {
         let chain = &self.context.chain;
-        let snapshot = chain.handle.load_snapshot();
-        let status = self.monitor.update_status(&snapshot, peers, !self.selector.dials.is_empty());
+        let (snapshot, status) = self.monitor.update_status(peers, !self.selector.dials.is_empty());
         let is_current = |old: &Announcement| (old.tip, old.status) == (snapshot.tip(), status);
         if !is_current(&self.announcement.borrow()) {
             match Announcement::read(&**snapshot.view(), status) {
@@ -225,8 +260,11 @@ impl PeerNetwork {
             .iter()
             .find(|peer| peer.get_key() == Some(address.key))
             .map(|peer| peer.socket_address);
+        let remembered_targets = self.remembered_peers.find_socket(&address.key).map(|socket| vec![socket]);
         self.spawn_opening(endpoint, addresses, async move {
-            let mut targets = resolve_targets(source_ip, &address).await.map_err(TransportError::from)?;
+            let targets =
+                resolve_targets(source_ip, &address).await.or_else(|error| remembered_targets.ok_or(error));
+            let mut targets = targets.map_err(TransportError::from)?;
             if let Some(seeds) = own_key_seeds {
                 targets = seeds.select_targets(&address, targets);
             } else if let Some(connected_socket) = connected_socket {

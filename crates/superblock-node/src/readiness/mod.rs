@@ -1,22 +1,29 @@
 //! Decides whether a node may vouch for its tip, and reports why not.
+//!
+//! The rules are in `decision`. Downloads and audits reach them only as [`ChainEvent`]s.
 
-mod fork_downloads;
+mod audits;
+mod clock_checks;
+mod decision;
+mod heavier_chains;
+mod known_tips;
 mod lease;
 mod monitor;
 mod problems;
 mod progress;
 mod seed_reports;
-mod tracker;
 mod watchdog;
 
-pub use self::{
-    lease::READINESS_LEASE,
-    problems::{Problem, ProblemSet},
-};
 pub(crate) use self::{
+    heavier_chains::{ChainEvent, ProvenChain},
+    known_tips::KnownTips,
     monitor::{ReadinessMonitor, record_announcement},
     problems::ClearedProblem,
     progress::ChainProgress,
-    seed_reports::{ClockStatus, SeedReports, TimeSample},
+    seed_reports::{CLOCK_TOLERANCE, ClockStatus, SeedReports, TimeSample},
     watchdog::run_watchdog,
+};
+pub use self::{
+    lease::READINESS_LEASE,
+    problems::{Problem, ProblemSet},
 };

@@ -4,7 +4,7 @@
 //! small sample that hostile ones can dominate, so they only raise a suspicion. A *survey* of all seeds
 //! decides.
 
-use std::{cmp::Ordering, collections::HashMap, time::Duration};
+use std::{collections::HashMap, time::Duration};
 
 use superblock_chain::{Hash, Work};
 use superblock_wire::PublicKey;
@@ -35,7 +35,7 @@ pub(crate) struct TimeSample {
 
 impl TimeSample {
     /// Returns how far the clock of `local` is ahead of this sample's.
-    fn compute_skew_seconds(self, local: Self) -> i128 {
+    pub fn compute_skew_seconds(self, local: Self) -> i128 {
         let elapsed_seconds = local.instant.saturating_duration_since(self.instant).as_secs();
         i128::from(local.unix_seconds) - i128::from(self.unix_seconds) - i128::from(elapsed_seconds)
     }
@@ -242,20 +242,9 @@ impl SeedReports {
         self.compare_tips(tip_work, REPORT_LIFETIME, MAXIMUM_LAG, now)
     }
 
-    /// Compares the number of seeds that oppose `tip_work` with that of the others. Only a survey excludes the unheard ones.
-    pub fn compare_claimants(&self, tip_work: Work, now: Instant) -> Ordering {
-        let opposing_count = self.count_tip_votes(tip_work, now).opposing_count;
-        let seed_count = if self.has_survey(now) {
-            self.list_claims(REPORT_LIFETIME, now).count()
-        } else {
-            self.count_seeds()
-        };
-        (2 * opposing_count).cmp(&seed_count)
-    }
-
-    /// Returns whether the seeds that have claimed more than `tip_work` for `lag` outnumber the node and the other heard seeds.
-    pub fn is_outvoted(&self, tip_work: Work, lag: Duration, now: Instant) -> bool {
-        let votes = self.compare_tips(tip_work, REPORT_LIFETIME, lag, now);
+    /// Returns whether the seeds that claim more than `tip_work` outnumber the node and the other heard seeds.
+    pub fn is_outvoted(&self, tip_work: Work, now: Instant) -> bool {
+        let votes = self.compare_tips(tip_work, REPORT_LIFETIME, Duration::ZERO, now);
         votes.opposing_count > votes.supporting_count + 1
     }
 

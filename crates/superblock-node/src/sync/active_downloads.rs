@@ -303,7 +303,8 @@ impl<'a> QueuePosition<'a> {
                     sources.waiter_ids.insert(self.peer.id);
                     sources.excluded_ids.remove(&self.peer.id);
                 }
-                self.peer.copy_progress(&status.leader);
+                let proven_tip = *status.leader.proven_tip.lock();
+                *self.peer.proven_tip.lock() = proven_tip;
                 tokio::time::sleep(COMPARISON_INTERVAL).await;
                 if is_finished() || self.find_shared_index(vec![&status]).await.is_none() {
                     return;

@@ -27,7 +27,7 @@ use crate::{
     chain_service::contains_block,
     peer::{
         Peer,
-        protocol::{Announcement, HeaderBatch, MAXIMUM_BATCH_LENGTH},
+        protocol::{Announcement, HeaderBatch},
     },
 };
 
@@ -110,12 +110,12 @@ async fn import_chain(
         return Err(SyncError::Overtaken);
     }
     let download = Download::new(context, registration);
-    download.record_staged_work(0);
     let Some((fork, batch)) = connect_recent_headers(context, &announcement.recent, claim)? else {
         return download_chain(context, peer, &download).await;
     };
     *peer.proven_tip.lock() = batch.blocks.last().map(|block| block.record.to_reference());
-    let plan = ImportPlan { fork, claim, proven_tip: fork, is_prefix: false };
+    download.report_headers(&batch.blocks);
+    let plan = ImportPlan { fork, claim, proven_tip: fork };
     import_blocks(context, plan, &download, download.stream_blocks(stream::iter([Ok(batch)]))).await
 }
 
@@ -163,13 +163,9 @@ async fn download_chain(
     peer: &Peer,
     download: &Download<'_>,
 ) -> Result<(), SyncError> {
-    peer.validated_header_count.store(0, Relaxed);
-    peer.leader_id.store(peer.id, Relaxed);
     let claim = peer.announcement.borrow().tip;
     let view = context.chain.store.view();
     let state = view.load_parent_state(find_fork_height(&view, peer, claim.height).await? + 1)?;
-    let fork_depth = view.tip_height().saturating_sub(state.tip().header.height);
-    peer.has_deep_fork.store(fork_depth >= MAXIMUM_BATCH_LENGTH as u64, Relaxed);
     drop(view);
     let fork = *state.tip();
 
@@ -196,7 +192,7 @@ async fn download_chain(
     };
 
     *peer.proven_tip.lock() = Some(proven_tip.to_reference());
-    let plan = ImportPlan { fork, claim, proven_tip, is_prefix: false };
+    let plan = ImportPlan { fork, claim, proven_tip };
     if checkpoints.is_empty() {
         let batches = stream::iter([Ok(last_batch)]).chain(batches);
         return import_blocks(context, plan, download, download.stream_blocks(batches)).await;
@@ -229,13 +225,7 @@ async fn import_proven_fork(
     let claim = plan.proven_tip.to_reference();
     check_unknown(context, &plan.proven_tip)?;
     let blocks = download.stream_blocks(download.stream_headers(state, claim.height, checkpoints));
-    import_blocks(
-        context,
-        ImportPlan { claim, is_prefix: claim.height < plan.claim.height, ..plan },
-        download,
-        blocks,
-    )
-    .await
+    import_blocks(context, ImportPlan { claim, ..plan }, download, blocks).await
 }
 
 /// Returns the work that headers must show before their blocks are stored.

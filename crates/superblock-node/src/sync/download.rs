@@ -38,6 +38,7 @@ use crate::{
             HeaderBatch, HeaderRange, MAXIMUM_BATCH_LENGTH, MAXIMUM_HASH_COUNT, PeerRequest, PeerResponse,
         },
     },
+    readiness::{ChainEvent, ProvenChain},
 };
 
 const BATCH_LENGTH: u64 = MAXIMUM_BATCH_LENGTH as u64;
@@ -56,6 +57,8 @@ pub(super) struct Download<'a> {
     validation_time: Mutex<Duration>,
     /// The state after the last validated batch.
     last_state: Mutex<Option<ChainState>>,
+    /// What the validated headers have shown.
+    proven_chain: Mutex<Option<ProvenChain>>,
 }
 
 impl<'a> Download<'a> {
@@ -68,6 +71,7 @@ impl<'a> Download<'a> {
             can_prefetch: AtomicBool::new(false),
             validation_time: Mutex::default(),
             last_state: Mutex::default(),
+            proven_chain: Mutex::default(),
         }
     }
 
@@ -75,19 +79,36 @@ impl<'a> Download<'a> {
         self.leader.is_outbound()
     }
 
-    /// Records that the leader's chain has arrived, with its bodies, up to the block with `work`.
-    pub fn record_staged_work(&self, work: Work) {
-        *self.leader.staged_work.lock() = work;
+    /// Tells the readiness that the headers of `blocks` are valid. The fork point does not show whether they replace a stable
+    /// block, because the leader chooses it.
+    pub fn report_headers(&self, blocks: &[ConnectedBlock]) {
+        let Some(tip) = blocks.last().map(|block| block.record.to_reference()) else { return };
+        let view = self.context.chain.store.view();
+        let stable_height = view.consensus().get_stable_height(view.tip_height());
+        let stable_block = blocks
+            .iter()
+            .map(|block| block.record.to_reference())
+            .rfind(|block| block.height <= stable_height);
+        let mut proven_chain = self.proven_chain.lock();
+        // A second pass repeats headers below the proven ones.
+        let chain = proven_chain.get_or_insert(ProvenChain { tip, replacing_block: None });
+        chain.tip = std::cmp::max_by_key(chain.tip, tip, |block| block.work);
+        if let Some(proven_tip) = &mut *self.leader.proven_tip.lock() {
+            *proven_tip = chain.tip;
+        }
+        chain.replacing_block = stable_block
+            .or(chain.replacing_block)
+            .filter(|block| !contains_block(&view, block.height, block.hash));
+        self.context
+            .report_event(ChainEvent::HeadersValidated { chain: *chain, is_outbound: self.is_outbound() });
     }
 
-    /// Records whether `blocks` replace over k stored ones. The fork point does not show that, because the leader chooses it.
-    fn record_replaced_blocks(&self, blocks: &[ConnectedBlock]) {
-        let view = self.context.chain.store.view();
-        let stable_height = view.tip_height().saturating_sub(view.consensus().suffix_length());
-        let stable_block =
-            blocks.iter().map(|block| &block.record).rfind(|record| record.header.height <= stable_height);
-        if stable_block.is_some_and(|record| !contains_block(&view, record.header.height, record.hash)) {
-            self.leader.replaces_stable_block.store(true, Relaxed);
+    /// Tells the readiness that the leader's chain has arrived, with its bodies, up to the block with `work`.
+    pub fn report_blocks(&self, work: Work) {
+        let (view, mut proven_chain) = (self.context.chain.store.view(), self.proven_chain.lock());
+        if let Some(chain) = &mut *proven_chain {
+            chain.replacing_block.take_if(|block| contains_block(&view, block.height, block.hash));
+            self.context.report_event(ChainEvent::BlocksReceived { chain: *chain, work });
         }
     }
 
@@ -192,7 +213,7 @@ impl<'a> Download<'a> {
     ) -> Result<(ChainState, ValidatedBatch), SyncError> {
         loop {
             if batch.parent_hash == state.tip().hash {
-                let (parent_state, header_count) = (state.clone(), batch.headers.len());
+                let parent_state = state.clone();
                 let latest_timestamp = self.context.get_latest_timestamp();
                 let validate =
                     move || measure_duration(|| validate_batch(parent_state, &batch, latest_timestamp));
@@ -200,12 +221,12 @@ impl<'a> Download<'a> {
                 *self.validation_time.lock() += duration;
                 match result {
                     Ok(result) => {
-                        self.leader.record_validated_headers(header_count);
                         result
                             .1
                             .blocks
                             .last()
-                            .inspect(|block| self.record_header(block.record.to_reference()));
+                            .inspect(|block| self.registration.record_block(block.record.to_reference()));
+                        self.report_headers(&result.1.blocks);
                         *self.last_state.lock() = Some(result.0.clone());
                         return Ok(result);
                     }
@@ -217,15 +238,6 @@ impl<'a> Download<'a> {
                 self.sources.exclude_source(&source);
             }
             (source, batch, _) = self.fetch_headers(range).await?;
-        }
-    }
-
-    fn record_header(&self, block: BlockReference) {
-        self.registration.record_block(block);
-        if let Some(proven_tip) = &mut *self.leader.proven_tip.lock()
-            && proven_tip.work < block.work
-        {
-            *proven_tip = block;
         }
     }
 
@@ -246,7 +258,6 @@ impl<'a> Download<'a> {
     ) -> impl Stream<Item = Result<Vec<Block>, SyncError>> + Send + 'b {
         batches
             .map_ok(move |ValidatedBatch { blocks, deferred_timestamp }| async move {
-                self.record_replaced_blocks(&blocks);
                 // The first bodies of several batches are fetched concurrently, the rest on demand.
                 let mut remaining = VecDeque::from(blocks);
                 let first_blocks = self.take_blocks(&mut remaining).await?;

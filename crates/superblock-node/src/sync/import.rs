@@ -27,8 +27,6 @@ pub(super) struct ImportPlan {
     pub claim: BlockReference,
     /// The last header that was validated in advance.
     pub proven_tip: BlockRecord,
-    /// Whether another import continues the chain after `claim`.
-    pub is_prefix: bool,
 }
 
 /// Imports `chunks`. If they end early, the heavier blocks among them are still committed.
@@ -50,7 +48,7 @@ pub(super) async fn import_blocks(
             context.chain.store.count_free_bytes()
         });
         let last_header = blocks[blocks.len() - 1].connected.record.header;
-        download.record_staged_work(last_header.work);
+        download.report_blocks(last_header.work);
         let is_last = last_header.height >= plan.claim.height;
         let append_blocks =
             move || blocks.into_iter().try_for_each(|block| branch.append_block(block)).map(|()| branch);
@@ -91,10 +89,6 @@ pub(super) async fn import_blocks(
         }
     }
     let tip = *branch.tip();
-    if plan.is_prefix && download.is_outbound() && tip.header.work > context.get_stored_work() {
-        // The commit reaches the proven work, so only this keeps the claims in force until the next headers arrive.
-        *context.last_partial_commit_time.lock() = Some(Instant::now());
-    }
     let is_committed = branch.count_blocks() > 0 && run_blocking(move || branch.commit(false)).await?;
     if is_committed {
         context.saturation.reset(Instant::now());
@@ -123,12 +117,7 @@ async fn prove_continuation<'a>(
         checkpoints.push(proven_tip.hash);
         if proven_tip.header.work > context.get_stored_work() {
             let height = proven_tip.header.height;
-            let plan = ImportPlan {
-                claim: proven_tip.to_reference(),
-                proven_tip,
-                is_prefix: height < claim.height,
-                ..plan
-            };
+            let plan = ImportPlan { claim: proven_tip.to_reference(), proven_tip, ..plan };
             let chunks = download.stream_blocks(download.stream_headers(state, height, checkpoints));
             return Ok(Some((plan, chunks.boxed())));
         }
@@ -188,9 +177,6 @@ async fn commit_if_due(
     let is_partial =
         tip.header.work.saturating_sub(view.get_tip().work) > block_work.saturating_mul(suffix_length.into());
     drop(view);
-    if is_partial {
-        *context.last_partial_commit_time.lock() = Some(Instant::now());
-    }
     run_blocking(move || branch.commit(is_partial)).await?;
     *commit_time = Instant::now();
     context.chain.begin_branch(tip.header.height, tip.hash)

@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use superblock_chain::{Hash, ReadError, Work};
 use superblock_store::StoreError;
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, mpsc},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -51,6 +51,7 @@ use crate::{
     blocking::run_blocking,
     chain_service::ChainService,
     peer::{Peer, PeerError, Violation},
+    readiness::ChainEvent,
 };
 
 /// How far a block's timestamp may be ahead of the local clock. A later block is deferred.
@@ -66,9 +67,9 @@ const WAITER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The state that the attempts of all peers share.
 pub(crate) struct SyncContext {
     pub chain: Arc<ChainService>,
-    pub minimum_work: Work,
-    /// When a part of a longer heavier chain was last flushed.
-    pub last_partial_commit_time: Mutex<Option<Instant>>,
+    minimum_work: Work,
+    /// The only output to the readiness.
+    events: mpsc::UnboundedSender<ChainEvent>,
     /// Suspends new downloads while one is limited by this machine and not by its peers.
     saturation: SaturationTimer,
     /// The bytes stored for chains that were not shown to reach `minimum_work`.
@@ -115,11 +116,15 @@ impl From<ReadError> for SyncError {
 }
 
 impl SyncContext {
-    pub fn new(chain: Arc<ChainService>, config: &NodeConfig) -> Self {
+    pub fn new(
+        chain: Arc<ChainService>,
+        config: &NodeConfig,
+        events: mpsc::UnboundedSender<ChainEvent>,
+    ) -> Self {
         Self {
             chain,
             minimum_work: config.network.minimum_work,
-            last_partial_commit_time: Mutex::default(),
+            events,
             saturation: SaturationTimer::new(Instant::now()),
             unproven_payload_bytes: AtomicU64::new(0),
             unproven_payload_limit: config.peers.unproven_payload_limit,
@@ -152,6 +157,16 @@ impl SyncContext {
     /// Returns the Unix time after which a block is deferred.
     pub fn get_latest_timestamp(&self) -> u64 {
         (self.chain.handle.clock().read_time() + MAXIMUM_CLOCK_DRIFT).as_secs()
+    }
+
+    /// Returns whether the chain of `peer` continues with a block that is still in the future.
+    pub fn is_deferred(&self, peer: &Peer) -> bool {
+        peer.deferred_timestamp.load(Relaxed) > self.get_latest_timestamp()
+    }
+
+    /// Queues `event` for the readiness. It is dropped while the node stops.
+    pub fn report_event(&self, event: ChainEvent) {
+        self.events.send(event).ok();
     }
 
     fn get_stored_work(&self) -> Work {
@@ -191,9 +206,6 @@ async fn follow_announcements(context: &SyncContext, peer: &Arc<Peer>) -> Result
         let initial_work = context.get_stored_work();
         let result = attempt::adopt_chain(context, peer).await;
         *peer.proven_tip.lock() = None;
-        peer.has_deep_fork.store(false, Relaxed);
-        peer.replaces_stable_block.store(false, Relaxed);
-        peer.has_body_bytes.store(false, Relaxed);
         let deferred_timestamp =
             if let Err(SyncError::Deferred { timestamp }) = result { timestamp } else { 0 };
         peer.deferred_timestamp.store(deferred_timestamp, Relaxed);

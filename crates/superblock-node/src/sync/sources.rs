@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     SyncContext, SyncError,
     active_downloads::DownloadStatus,
-    hedging::{ACTIVITY_BYTE_COUNT, HedgeBudget, HedgeReason, HedgeTimer, Reception, is_steady_response},
+    hedging::{HedgeBudget, HedgeReason, HedgeTimer, Reception, is_steady_response},
 };
 use crate::peer::{
     Peer,
@@ -108,11 +108,6 @@ impl<'a> Sources<'a> {
         let mut timer = HedgeTimer::new(self.count_received_bytes(), Instant::now());
         let (mut has_leader_refused, mut needs_source, mut can_wait) = (false, true, None);
         loop {
-            if matches!(request, PeerRequest::Bodies(_))
-                && sent_requests.iter().any(|sent| sent.count_bytes() >= ACTIVITY_BYTE_COUNT)
-            {
-                self.status.leader.has_body_bytes.store(true, Relaxed);
-            }
             let reason = self.find_hedge_reason(&mut timer, &sent_requests).filter(|_| !needs_source);
             let is_steady = |sent: &SentRequest| {
                 sent.source.is_outbound()

@@ -7,6 +7,7 @@ mod disk_bounds;
 mod fixture;
 mod hostile;
 mod hostile_seeds;
+mod known_peers;
 mod known_tips;
 mod mock_peer;
 mod monitor;

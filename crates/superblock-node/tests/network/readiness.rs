@@ -87,6 +87,19 @@ async fn miner_with_a_wrong_clock_reports_it_and_mines_only_after_its_correction
 }
 
 #[tokio::test]
+async fn short_step_of_all_clocks_leaves_no_block_from_the_future() {
+    let chain = create_chain(100, 0);
+    let seed = TestNode::start(&chain, &[]).await;
+    let miner =
+        NodeSetup::new(&chain, &[seed.address()]).change_config(|config| config.miner = MINER).start().await;
+    for offset_seconds in [0, 9 * HOUR_SECONDS, 0] {
+        [&seed, &miner].iter().for_each(|node| node.set_clock_offset(offset_seconds));
+        miner.wait_for_mined_blocks(3).await;
+        assert!(miner.get_tip_timestamp() < get_unix_time() + 600);
+    }
+}
+
+#[tokio::test]
 async fn slow_clock_is_reported_and_the_node_catches_up_after_its_correction() {
     let chain = create_chain(100, 10);
     let seeds = start_seeds(&chain, [0; 2]).await;
@@ -168,10 +181,10 @@ async fn chain_from_a_wrong_clock_is_not_vouched_for_and_is_removed_once_the_see
     assert_eq!(node.stop().await.start().await.get_tip(), get_tip(&chain));
 }
 
-/// The node cannot tell these inputs from those of `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow`.
+/// A limit: the node cannot tell these inputs from those of `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow`,
+/// where hiding the kept chain would let wallets adopt less work.
 #[tokio::test]
-#[should_panic(expected = "N21: ")]
-async fn second_clock_jump_restores_no_block_of_the_first() {
+async fn second_clock_jump_restores_the_blocks_of_the_first_but_the_node_never_vouches_for_them() {
     let trunk = create_chain(100, 0);
     let (chain, future_chain) =
         (extend_chain(&trunk, 30), mine_future_chain(&trunk, 48 * HOUR_SECONDS as u64));
@@ -180,12 +193,10 @@ async fn second_clock_jump_restores_no_block_of_the_first() {
     node.wait_for_chain(&chain).await;
     node.set_clock_offset(48 * HOUR_SECONDS);
     node.wait_for_fault(Problem::ClockSkew).await;
-    let restoration = node.node.handle().wait_for_snapshot(|snapshot| snapshot.tip() != get_tip(&chain));
-    let restored_snapshot = tokio::time::timeout(TIMEOUT, restoration).await.ok();
+    wait_until("the node has restored the blocks", || node.get_tip() == get_tip(&future_chain)).await;
     assert!(!node.is_ready());
     node.set_clock_offset(0);
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
-    assert!(restored_snapshot.is_none(), "N21: the node restored the blocks of the first jump");
 }
 
 #[tokio::test]

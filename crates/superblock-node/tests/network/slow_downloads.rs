@@ -15,6 +15,7 @@ use superblock_node::{
     peer::protocol::{PeerRequest, PeerResponse},
 };
 use superblock_testkit::{
+    chains::build_prover,
     hostile_peer::{PeerScript, ScriptPlayer},
     link::{Link, LinkProfile, LinkProxy},
 };
@@ -210,7 +211,8 @@ async fn ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then
     let count_mined_blocks = || node.node.handle().metrics().mined_block_count.get();
     wait_until("the node mines", || count_mined_blocks() > 0 && node.is_ready()).await;
 
-    let script = PeerScript::new(&chain).unwrap();
+    let mut script = PeerScript::new(&chain).unwrap();
+    script.prover = Some(build_prover(chain.clone()));
     let stalling_script = script.clone().filter_responses(|request, response| {
         Some(response)
             .filter(|_| !matches!(request, PeerRequest::Headers(range) if range.parent_height > 2000))

@@ -169,16 +169,3 @@ fn future_chain_is_rejected_only_by_a_surveyed_majority_with_the_local_time() {
     fixture.record_claims(1..3, TIP_WORK, true);
     assert!(!fixture.reports.rejects_future_chain(fixture.read_clock(0), |_, _| false));
 }
-
-#[test]
-fn connected_claimants_are_a_majority_only_if_a_survey_finds_few_other_seeds() {
-    let mut fixture = Fixture::new(19);
-    fixture.record_claims(0..7, TIP_WORK + 1, false);
-    fixture.elapsed = MAXIMUM_LAG;
-    let now = fixture.start + fixture.elapsed;
-    assert_eq!(fixture.reports.compare_claimants(TIP_WORK, now), Ordering::Less);
-    fixture.record_survey();
-    assert_eq!(fixture.reports.compare_claimants(TIP_WORK, now), Ordering::Greater);
-    fixture.record_claims(7..19, TIP_WORK, false);
-    assert_eq!(fixture.reports.compare_claimants(TIP_WORK, now), Ordering::Less);
-}

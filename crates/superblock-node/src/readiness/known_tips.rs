@@ -41,13 +41,6 @@ impl Entry {
     }
 }
 
-/// The highest counters of one source's downloads, so that a repeated download is no progress.
-#[derive(Clone, Copy, Default, PartialEq)]
-struct DownloadProgress {
-    header_count: u64,
-    staged_work: Work,
-}
-
 #[derive(Default)]
 pub(crate) struct KnownTips {
     /// A wallet accepts a withdrawal only for the tips that came with the same id.
@@ -55,10 +48,10 @@ pub(crate) struct KnownTips {
     stored_tip: Option<KnownTip>,
     /// The work of a chain that the node had set aside, and is restoring.
     pub kept_work: Option<Work>,
-    /// By the key of a seed or listed peer. `None` stands for validated headers from any peer.
+    /// By the key of a seed or listed peer. `None` stands for the proven work of any peer.
     entries: HashMap<Option<PublicKey>, Entry>,
-    downloads: HashMap<PublicKey, DownloadProgress>,
-    last_progress_time: Option<Instant>,
+    /// When the download of a heavier chain last advanced.
+    pub(super) progress_time: Option<Instant>,
     /// Since when some ready seed or listed peer has been connected.
     connected_since: Option<Instant>,
     /// When the node last knew the network's tip.
@@ -92,8 +85,8 @@ impl KnownTips {
         self.stored_tip = Some(describe_block(tip));
     }
 
-    /// Records the last of a peer's validated headers.
-    pub fn record_validated_tip(&mut self, tip: BlockReference, now: Instant) {
+    /// Records a tip whose work valid headers or an audit have shown.
+    pub fn record_proven_tip(&mut self, tip: BlockReference, now: Instant) {
         if self.entries.get(&None).is_none_or(|entry| tip.work > entry.tip.work) {
             self.entries.insert(
                 None,
@@ -122,30 +115,6 @@ impl KnownTips {
         }
     }
 
-    /// Records the counters of the download from the peer with `key`. They count only for a recorded announcement, and
-    /// only above the stored work, so that following new blocks renews no false one.
-    pub fn record_download(&mut self, key: PublicKey, header_count: u64, staged_work: Work, now: Instant) {
-        let stored_work = self.stored_tip.map_or(0, |tip| tip.work);
-        let Some(entry) = self.entries.get(&Some(key)).filter(|entry| entry.tip.work > stored_work) else {
-            return;
-        };
-        let staged_work =
-            if staged_work == stored_work || staged_work >= entry.tip.work { 0 } else { staged_work };
-        let known = self.downloads.entry(key).or_default();
-        let highest = DownloadProgress {
-            header_count: known.header_count.max(header_count),
-            staged_work: known.staged_work.max(staged_work),
-        };
-        if std::mem::replace(known, highest) != highest {
-            self.record_progress(now);
-        }
-    }
-
-    /// Records that a download of a heavier chain advanced at `time`.
-    pub fn record_progress(&mut self, time: Instant) {
-        self.last_progress_time = self.last_progress_time.max(Some(time));
-    }
-
     /// Records whether the node knows the network's tip: it `is_caught_up`, whether or not a fault keeps it unready, or a
     /// ready peer has announced that tip. While it `is_dialing`, the first such peer may be the only hostile one.
     pub fn record_contact(&mut self, is_caught_up: bool, is_dialing: bool, now: Instant) {
@@ -169,7 +138,7 @@ impl KnownTips {
 
     fn has_expired(&self, entry: &Entry, now: Instant) -> bool {
         let start_time = entry.oldest_unreached.0;
-        now >= start_time.max(self.last_progress_time.unwrap_or(start_time)) + PROGRESS_TIMEOUT
+        now >= start_time.max(self.progress_time.unwrap_or(start_time)) + PROGRESS_TIMEOUT
     }
 
     /// Records that the node names `tips` to a wallet.
@@ -299,15 +268,14 @@ mod tests {
 
         // Neither another announcement nor a new block renews it.
         tips.record_stored_tip(create_announcement(110).tip);
-        tips.record_download(SEED, 0, 110, get_time(1));
         for work in [110, 2000] {
             tips.record_announcement(SEED, &create_announcement(work), get_time(1));
         }
         assert_eq!(find_highest_work(&tips, get_time(1)), Some(110));
 
-        // Validated headers renew it once.
+        // The progress of a download renews it.
+        tips.progress_time = Some(get_time(2));
         for (now, expected_work) in [(get_time(2), 2000), (get_time(3), 110)] {
-            tips.record_download(SEED, 64, 0, now);
             assert_eq!(find_highest_work(&tips, now), Some(expected_work));
         }
 

@@ -1,0 +1,99 @@
+//! Starts an audit for each listed peer whose claim of more work the download cannot check at once.
+
+use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
+
+use superblock_wire::{PeerAddress, PublicKey};
+use tokio::{task::JoinSet, time::Instant};
+
+use super::ChainEvent;
+use crate::{
+    Snapshot,
+    chain_service::contains_block,
+    claim_audit::{AuditError, audit_claim},
+    peer::Peer,
+    sync::SyncContext,
+};
+
+/// The time between the starts of two audits. On a slow link, one for each seed would delay all of them.
+const STAGGER_DELAY: Duration = Duration::from_millis(400);
+/// The pause after a peer's audit doubles between these, for as long as it claims more work.
+const INITIAL_BACKOFF: Duration = Duration::from_secs(2);
+const MAXIMUM_BACKOFF: Duration = Duration::from_secs(64);
+
+struct AuditSchedule {
+    /// `None` while an audit runs.
+    due_time: Option<Instant>,
+    backoff: Duration,
+}
+
+pub(super) struct ClaimAudits {
+    context: Arc<SyncContext>,
+    source_ip: Option<IpAddr>,
+    tasks: JoinSet<PublicKey>,
+    schedules: HashMap<PublicKey, AuditSchedule>,
+    next_start_time: Instant,
+}
+
+impl ClaimAudits {
+    pub fn new(context: Arc<SyncContext>, source_ip: Option<IpAddr>) -> Self {
+        Self {
+            context,
+            source_ip,
+            tasks: JoinSet::new(),
+            schedules: HashMap::new(),
+            next_start_time: Instant::now(),
+        }
+    }
+
+    /// Cancels the audits and forgets their backoff, because a distant chain is proved already.
+    pub fn cancel_audits(&mut self) {
+        self.tasks = JoinSet::new();
+        self.schedules.clear();
+    }
+
+    /// Starts the audit that is due among `claimants`, the listed peers that claim more work than `snapshot` has.
+    pub fn update_audits(&mut self, claimants: &[(PublicKey, &Peer)], snapshot: &Snapshot, now: Instant) {
+        while let Some(result) = self.tasks.try_join_next() {
+            let key = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+            self.schedules.entry(key).and_modify(|schedule| {
+                schedule.backoff = (schedule.backoff * 2).clamp(INITIAL_BACKOFF, MAXIMUM_BACKOFF);
+                schedule.due_time = Some(now + schedule.backoff);
+            });
+        }
+        self.schedules.retain(|key, schedule| {
+            schedule.due_time.is_none_or(|time| now < time) || claimants.iter().any(|(other, _)| other == key)
+        });
+        let is_due = |(key, peer): &&(PublicKey, &Peer)| {
+            let recent = &peer.announcement.borrow().recent;
+            self.schedules.get(key).is_none_or(|schedule| schedule.due_time.is_some_and(|time| now >= time))
+                && !contains_block(snapshot.view(), recent.parent_height, recent.parent_hash)
+        };
+        let due_claimants = claimants.iter().filter(|_| now >= self.next_start_time).filter(is_due);
+        let Some(&(key, peer)) =
+            due_claimants.min_by_key(|(key, _)| self.schedules.get(key).map(|schedule| schedule.due_time))
+        else {
+            return;
+        };
+        self.next_start_time = now + STAGGER_DELAY;
+        self.schedules
+            .entry(key)
+            .or_insert(AuditSchedule { due_time: None, backoff: Duration::ZERO })
+            .due_time = None;
+        // The socket, and not the peer's name, leads to the machine that has made the claim.
+        let (address, claimed_work) =
+            (PeerAddress::new(key, peer.socket_address), peer.announcement.borrow().tip.work);
+        let (context, prover, source_ip) =
+            (self.context.clone(), snapshot.shared_prover().clone(), self.source_ip);
+        self.tasks.spawn(async move {
+            match audit_claim(&address, claimed_work, &prover, source_ip).await {
+                Ok(chain) if chain.timestamp > context.get_latest_timestamp() => {}
+                Ok(chain) => context.report_event(ChainEvent::Audited(chain)),
+                Err(error @ AuditError::Refuted(_)) => {
+                    tracing::warn!(peer = %address, %error, "a peer failed an audit")
+                }
+                Err(error) => tracing::debug!(peer = %address, %error, "a peer failed an audit"),
+            }
+            key
+        });
+    }
+}

@@ -1,0 +1,309 @@
+//! Decides when a node has caught up, and when it may mine. This module performs no I/O and reads no clock.
+//!
+//! A peer may lie in both directions. So more work counts only once it is [proved](super::heavier_chains), and a claim of no more
+//! work only if enough other evidence agrees. A node is ready when all of these hold:
+//!
+//! 1. **No distant chain is proved.** That ends the readiness of a ready node too, if a seed or listed peer claims the chain's work.
+//! 2. **Each claim of more work has had its wait** of [`CLAIM_TIMEOUT`], which only new blocks restart. All keys but the seeds'
+//!    and the listed ones share one wait, since keys cost nothing. An inbound peer has no key, and delays only a miner with an old tip.
+//! 3. **An outbound peer confirms the tip**, unless the node has no seeds:
+//!    - at once, if that peer is `Ready`, and there is a quorum, or 3 such seeds, or a recent tip;
+//!    - after [`SETTLED_DELAY`], if it is `Settled`, as after a simultaneous start, and a quorum does not outvote it;
+//!    - otherwise after `minority_timeout`.
+//! 4. **With an old tip, it has heard the peers that it knows** since its start: a ready one or a quorum, or else
+//!    `minority_timeout` has passed. A miner also gives the peers that know it [`LISTENING_DURATION`] to connect.
+//!
+//! A quorum is a majority of the node and those peers, or of a full set of outbound peers. A ready node needs only 1 and an
+//! outbound peer.
+
+use std::{collections::HashMap, time::Duration};
+
+use superblock_chain::Work;
+use superblock_wire::PublicKey;
+use tokio::time::Instant;
+
+use super::{Problem, heavier_chains::HeavierChains};
+use crate::{claim_audit::LocalTip, peer::protocol::SyncStatus};
+
+/// How long unfinished connection attempts delay readiness after the first one succeeded.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time in which a claim of more work must be proved.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(8);
+/// Replaces that for a listed peer while the headers of a deep fork keep arriving: on a slow link they delay the audit.
+const SLOW_CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node redials its seed each second, and a lost connect is repeated after at most 3 s.
+const LISTENING_DURATION: Duration = Duration::from_secs(4);
+/// How long a quorum of settled peers must last, so that a heavier chain can cross a few hops.
+const SETTLED_DELAY: Duration = Duration::from_millis(500);
+/// The time without a new block of a distant chain after which any miner continues its own. Otherwise a peer that repeats
+/// the same blocks would stop the miners whose work ends that chain's lead.
+const MINING_DELAY: Duration = Duration::from_secs(300);
+/// The ready seeds that confirm a tip while most others do not answer.
+const SUFFICIENT_READY_SEED_COUNT: usize = 3;
+
+/// What a node that has not caught up waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Stage {
+    #[error("none of {seed_count} seeds, and no other outbound peer, is connected")]
+    NoPeers { seed_count: usize },
+    #[error("the tip has work {tip_work}, and the network requires {minimum_work}")]
+    BelowMinimumWork { tip_work: Work, minimum_work: Work },
+    #[error("waiting for the first replies of more peers")]
+    Connecting,
+    #[error("the tip has work {tip_work}, and a peer claims {claimed_work}")]
+    AwaitingProof { tip_work: Work, claimed_work: Work },
+    #[error("the tip has work {tip_work}, and another chain has {proven_work}")]
+    CatchingUp { tip_work: Work, proven_work: Work },
+    #[error(
+        "{supporter_count} outbound peers confirm the tip, and {heard_count} of {seed_count} seeds were heard"
+    )]
+    UnconfirmedTip { supporter_count: usize, heard_count: usize, seed_count: usize },
+    #[error("the tip is old, and {heard_count} of {known_count} listed or earlier peers were heard")]
+    UnheardPeers { heard_count: usize, known_count: usize },
+}
+
+impl Stage {
+    pub fn get_status(self) -> SyncStatus {
+        if self.get_problem() == Problem::UnconfirmedTip { SyncStatus::Settled } else { SyncStatus::Behind }
+    }
+
+    pub fn get_problem(self) -> Problem {
+        match self {
+            Self::NoPeers { .. } => Problem::NoPeers,
+            Self::BelowMinimumWork { .. } => Problem::BelowMinimumWork,
+            Self::Connecting => Problem::Connecting,
+            Self::AwaitingProof { .. } | Self::CatchingUp { .. } => Problem::CatchingUp,
+            Self::UnconfirmedTip { .. } | Self::UnheardPeers { .. } => Problem::UnconfirmedTip,
+        }
+    }
+}
+
+/// The inputs of the decision that the configuration sets.
+#[derive(Clone, Copy)]
+pub(super) struct ReadinessRules {
+    pub minimum_work: Work,
+    pub seed_count: usize,
+    /// The keys of the seeds, and of the listed and earlier peers that the node dials at its start.
+    pub known_count: usize,
+    pub outbound_limit: usize,
+    /// How long a node that hears only a minority of those peers waits before it trusts that minority.
+    pub minority_timeout: Duration,
+    pub is_miner: bool,
+}
+
+/// How a node knows a connected peer. Each variant but the first has an authenticated key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum PeerKind {
+    Inbound,
+    Discovered,
+    /// It was an outbound peer before the node started.
+    Remembered,
+    /// The network file or the signed list names it.
+    Listed,
+    Seed,
+}
+
+/// One connected peer.
+#[derive(Clone, Copy)]
+pub(super) struct PeerObservation {
+    pub kind: PeerKind,
+    /// The key of a seed or listed peer.
+    pub listed_key: Option<PublicKey>,
+    pub claimed_work: Work,
+    pub status: SyncStatus,
+    /// Whether its chain continues with a block from the future.
+    pub is_deferred: bool,
+}
+
+/// The node's current state.
+pub(super) struct Observation {
+    pub is_ready: bool,
+    pub tip: LocalTip,
+    /// Whether the tip's timestamp is within one maximal step of the clock.
+    pub is_tip_recent: bool,
+    /// Whether a connection attempt, or the first request for a peer's time, is unfinished.
+    pub is_dialing: bool,
+    /// Whether the clock is disputed until a survey, which has a timeout, ends.
+    pub is_awaiting_survey: bool,
+    /// The work of a heavier chain that the node had set aside, and is restoring.
+    pub kept_work: Option<Work>,
+    /// Whether the seeds that claim more work outnumber the node and the other seeds that were heard.
+    pub has_heavier_majority: bool,
+    pub peers: Vec<PeerObservation>,
+}
+
+impl Observation {
+    /// Returns the peers of at least `kind`.
+    fn list_peers(&self, kind: PeerKind) -> impl Iterator<Item = &PeerObservation> + Clone {
+        self.peers.iter().filter(move |peer| peer.kind >= kind)
+    }
+
+    fn list_claimants(&self, kind: PeerKind) -> impl Iterator<Item = &PeerObservation> {
+        self.list_peers(kind).filter(|peer| peer.claimed_work > self.tip.block.work && !peer.is_deferred)
+    }
+
+    fn list_supporters(&self, kind: PeerKind) -> impl Iterator<Item = &PeerObservation> + Clone {
+        self.list_peers(kind)
+            .filter(|peer| peer.claimed_work <= self.tip.block.work && peer.status != SyncStatus::Behind)
+    }
+
+    fn count_ready_supporters(&self, kind: PeerKind) -> usize {
+        self.list_supporters(kind).filter(|peer| peer.status == SyncStatus::Ready).count()
+    }
+
+    /// A peer that is catching up has not said yet how much work it knows of.
+    fn count_heard_peers(&self, kind: PeerKind) -> usize {
+        self.list_peers(kind)
+            .filter(|peer| peer.status != SyncStatus::Behind || peer.claimed_work > self.tip.block.work)
+            .count()
+    }
+
+    /// Returns whether the node has heard a quorum of the `peer_count` peers of at least `kind`.
+    fn has_quorum(&self, kind: PeerKind, peer_count: usize, outbound_limit: usize) -> bool {
+        2 * (self.count_heard_peers(kind) + 1) > peer_count + 1
+            || (self.list_peers(PeerKind::Discovered).count() >= outbound_limit
+                && 2 * self.count_heard_peers(PeerKind::Discovered) > outbound_limit)
+    }
+
+    /// The node's own vote breaks no tie with ready seeds.
+    fn is_outvoted(&self) -> bool {
+        let ready_claimants =
+            self.list_claimants(PeerKind::Seed).filter(|peer| peer.status == SyncStatus::Ready);
+        (self.has_heavier_majority && self.list_claimants(PeerKind::Seed).next().is_some())
+            || 2 * ready_claimants.count() > self.list_peers(PeerKind::Seed).count()
+    }
+}
+
+/// The start times of the conditions that have held since the node was last ready, isolated or faulty.
+#[derive(Default)]
+struct Conditions {
+    connected_since: Option<Instant>,
+    supported_since: Option<Instant>,
+    quorum_since: Option<Instant>,
+    /// By `listed_key`. Never refreshed, so that reconnecting or raising a claim gains no time.
+    claim_times: HashMap<Option<PublicKey>, Instant>,
+    /// When the node was last ready, if it has had no fault and no isolation since.
+    ready_time: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct ReadinessDecision {
+    pub heavier_chains: HeavierChains,
+    conditions: Conditions,
+    /// Whether the node has caught up once since its start.
+    pub has_caught_up: bool,
+}
+
+impl ReadinessDecision {
+    /// Returns `None` if the node has caught up at `now`, which must not decrease between calls.
+    pub fn find_stage(&mut self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Stage> {
+        let (ReadinessRules { seed_count, minimum_work, .. }, tip_work) = (*rules, state.tip.block.work);
+        if seed_count > 0 && state.list_peers(PeerKind::Discovered).next().is_none() {
+            self.reset_conditions();
+            return Some(Stage::NoPeers { seed_count });
+        }
+        if tip_work < minimum_work {
+            self.reset_conditions();
+            return Some(Stage::BelowMinimumWork { tip_work, minimum_work });
+        }
+        let is_claimed = |work: Work| {
+            state
+                .list_claimants(PeerKind::Listed)
+                .any(|peer| peer.claimed_work >= work.min(state.tip.get_leading_work()))
+        };
+        let proven_works = self.heavier_chains.list_chains(now).map(|chain| chain.tip.work);
+        let proven_work = proven_works.filter(|work| !state.is_ready || is_claimed(*work)).max();
+        if state.is_ready {
+            self.conditions = Conditions { ready_time: Some(now), ..Conditions::default() };
+            self.heavier_chains.reset_block_progress();
+            return proven_work.map(|proven_work| Stage::CatchingUp { tip_work, proven_work });
+        }
+        let connected_since = *self.conditions.connected_since.get_or_insert(now);
+        let is_stale_miner = rules.is_miner && !state.is_tip_recent;
+        let is_connecting = state.is_awaiting_survey
+            || (state.is_dialing && now < connected_since + DIAL_TIMEOUT)
+            || (is_stale_miner && now < connected_since + LISTENING_DURATION);
+        let claimants =
+            state.list_claimants(if is_stale_miner { PeerKind::Inbound } else { PeerKind::Discovered });
+        let claimed_work = claimants
+            .filter(|peer| now < self.get_claim_deadline(peer, now))
+            .map(|peer| peer.claimed_work)
+            .max();
+        let stage =
+            (proven_work.max(state.kept_work).map(|proven_work| Stage::CatchingUp { tip_work, proven_work }))
+                .or(claimed_work.map(|claimed_work| Stage::AwaitingProof { tip_work, claimed_work }))
+                .or(is_connecting.then_some(Stage::Connecting));
+        if stage.is_some() {
+            (self.conditions.supported_since, self.conditions.quorum_since) = (None, None);
+            return stage;
+        }
+        let awaits_known_peers =
+            !self.has_caught_up && !state.is_tip_recent && now < connected_since + rules.minority_timeout;
+        let stage = self
+            .check_support(rules, state, now)
+            .or(check_known_peers(rules, state).filter(|_| awaits_known_peers));
+        self.has_caught_up |= stage.is_none();
+        stage
+    }
+
+    /// Gives each claim its whole wait again, and stops the miner until the node is ready.
+    pub fn reset_conditions(&mut self) {
+        self.conditions = Conditions::default();
+    }
+
+    /// Returns whether a node that a distant chain keeps unready may mine on its own tip, which an outbound peer must share.
+    /// A running miner continues until that chain replaces its tip, unless most seeds claim more work.
+    pub fn permits_mining(&self, state: &Observation, now: Instant) -> bool {
+        let chains = &self.heavier_chains;
+        let is_running = self.conditions.ready_time > chains.overtaking_time && !state.is_outvoted();
+        (is_running || chains.advance_time.is_some_and(|time| now >= time + MINING_DELAY))
+            && chains.list_chains(now).next().is_some()
+            && state.kept_work.is_none()
+            && state.list_peers(PeerKind::Discovered).any(|peer| peer.claimed_work <= state.tip.block.work)
+    }
+
+    /// Returns the time until which the claim of `peer` delays readiness without a proof.
+    fn get_claim_deadline(&mut self, peer: &PeerObservation, now: Instant) -> Instant {
+        let claim_time = *self.conditions.claim_times.entry(peer.listed_key).or_insert(now);
+        let start_time = self.heavier_chains.block_time.map_or(claim_time, |time| time.max(claim_time));
+        let header_time = self.heavier_chains.fork_header_time.filter(|_| peer.listed_key.is_some());
+        let header_deadline =
+            header_time.map(|time| (time + CLAIM_TIMEOUT).min(start_time + SLOW_CLAIM_TIMEOUT));
+        (start_time + CLAIM_TIMEOUT).max(header_deadline.unwrap_or(start_time))
+    }
+
+    /// Returns `None` if the node has no seeds, or enough outbound peers confirm the tip.
+    fn check_support(&mut self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Stage> {
+        let (supporter_count, seed_count) =
+            (state.list_supporters(PeerKind::Discovered).count(), rules.seed_count);
+        let stage = Stage::UnconfirmedTip {
+            supporter_count,
+            heard_count: state.count_heard_peers(PeerKind::Seed),
+            seed_count,
+        };
+        if seed_count == 0 || supporter_count == 0 {
+            return (seed_count > 0).then_some(stage);
+        }
+        let Conditions { supported_since, quorum_since, .. } = &mut self.conditions;
+        let has_quorum = state.has_quorum(PeerKind::Seed, seed_count, rules.outbound_limit);
+        *quorum_since = (has_quorum && !state.is_outvoted()).then(|| quorum_since.unwrap_or(now));
+        let is_confirmed = (state.count_ready_supporters(PeerKind::Discovered) > 0
+            && (has_quorum || state.is_tip_recent))
+            || state.count_ready_supporters(PeerKind::Seed) >= SUFFICIENT_READY_SEED_COUNT
+            || quorum_since.is_some_and(|since| now >= since + SETTLED_DELAY)
+            || now >= *supported_since.get_or_insert(now) + rules.minority_timeout;
+        (!is_confirmed).then_some(stage)
+    }
+}
+
+/// Returns `None` if a ready peer that the node knows confirms the tip, or a quorum of the known peers was heard.
+fn check_known_peers(rules: &ReadinessRules, state: &Observation) -> Option<Stage> {
+    let is_heard = state.count_ready_supporters(PeerKind::Remembered) > 0
+        || state.has_quorum(PeerKind::Remembered, rules.known_count, rules.outbound_limit);
+    let heard_count = state.count_heard_peers(PeerKind::Remembered);
+    (rules.known_count > rules.seed_count && !is_heard)
+        .then_some(Stage::UnheardPeers { heard_count, known_count: rules.known_count })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,431 @@
+use superblock_chain::{BlockReference, Hash};
+
+use super::*;
+use crate::{
+    claim_audit::AuditedChain,
+    readiness::{
+        ChainEvent, ProvenChain,
+        heavier_chains::{CLOSE_RACE_INTERVAL, PROOF_TIMEOUT},
+    },
+};
+
+const TIP_WORK: Work = 1000;
+const SUFFIX_WORK: Work = 32;
+const CLAIMED_WORK: Work = 2000;
+const RULES: ReadinessRules = ReadinessRules {
+    minimum_work: 50,
+    seed_count: 4,
+    known_count: 4,
+    outbound_limit: 8,
+    minority_timeout: Duration::from_secs(60),
+    is_miner: false,
+};
+const CLAIM_SECONDS: u64 = CLAIM_TIMEOUT.as_secs();
+const PROOF_SECONDS: u64 = PROOF_TIMEOUT.as_secs();
+
+fn create_peer(kind: PeerKind, index: u8, claimed_work: Work, status: SyncStatus) -> PeerObservation {
+    let listed_key = (kind >= PeerKind::Listed).then_some(PublicKey([index; 32]));
+    PeerObservation { kind, listed_key, claimed_work, status, is_deferred: false }
+}
+
+fn create_seed(index: u8, claimed_work: Work, status: SyncStatus) -> PeerObservation {
+    create_peer(PeerKind::Seed, index, claimed_work, status)
+}
+
+fn create_quorum(status: SyncStatus) -> Vec<PeerObservation> {
+    vec![create_seed(1, TIP_WORK, status), create_seed(2, TIP_WORK, status)]
+}
+
+/// Each block of the tests has work 1.
+fn create_block(work: Work) -> BlockReference {
+    BlockReference { hash: Hash::ZERO, height: work as u64, work }
+}
+
+fn create_chain(work: Work, is_deep_fork: bool) -> ProvenChain {
+    ProvenChain { tip: create_block(work), replacing_block: is_deep_fork.then(|| create_block(501)) }
+}
+
+/// Returns the audit of a fork after work 500.
+fn create_audit(claimed_work: Work, proven_work: Work) -> ChainEvent {
+    let ProvenChain { tip, replacing_block } = create_chain(claimed_work, true);
+    ChainEvent::Audited(AuditedChain {
+        tip,
+        timestamp: 0,
+        common_block: create_block(500),
+        replacing_block,
+        proven_work,
+    })
+}
+
+fn create_headers(work: Work, is_deep_fork: bool) -> ChainEvent {
+    ChainEvent::HeadersValidated { chain: create_chain(work, is_deep_fork), is_outbound: true }
+}
+
+fn create_blocks(work: Work, chain: ProvenChain) -> ChainEvent {
+    ChainEvent::BlocksReceived { chain, work }
+}
+
+/// A node that decides once a second, as the monitor does.
+struct Simulation {
+    rules: ReadinessRules,
+    state: Observation,
+    decision: ReadinessDecision,
+    has_adopted_fork: bool,
+    now: Instant,
+}
+
+impl Simulation {
+    /// Returns a starting node with an old tip.
+    fn new(peers: &[PeerObservation]) -> Self {
+        let state = Observation {
+            is_ready: false,
+            tip: LocalTip { block: create_block(TIP_WORK), suffix_work: SUFFIX_WORK },
+            is_tip_recent: false,
+            is_dialing: false,
+            is_awaiting_survey: false,
+            kept_work: None,
+            has_heavier_majority: false,
+            peers: peers.to_vec(),
+        };
+        Self {
+            rules: RULES,
+            state,
+            decision: ReadinessDecision::default(),
+            has_adopted_fork: false,
+            now: Instant::now(),
+        }
+    }
+
+    /// A ready quorum confirms the tip, and a third peer of `kind` claims more work.
+    fn with_claimant(kind: PeerKind, is_ready: bool) -> Self {
+        let mut node = Self::new(&create_quorum(SyncStatus::Ready));
+        node.state.peers.push(create_peer(kind, 3, CLAIMED_WORK, SyncStatus::Ready));
+        node.state.is_ready = is_ready;
+        node
+    }
+
+    /// Advances the time by a second, in which `event` happens.
+    fn step(&mut self, event: Option<ChainEvent>) -> Option<Stage> {
+        self.now += Duration::from_secs(1);
+        let chains = &mut self.decision.heavier_chains;
+        event.inspect(|event| chains.record_event(*event, self.state.tip, self.now));
+        chains.record_tip(self.state.tip, |_| self.has_adopted_fork);
+        let stage = self.decision.find_stage(&self.rules, &self.state, self.now);
+        self.state.is_ready = stage.is_none();
+        stage
+    }
+
+    /// Returns the seconds of the next hour in which the node is unready. `update` may change the node in each second, and
+    /// returns that second's event.
+    fn list_unready_seconds(
+        &mut self,
+        mut update: impl FnMut(u64, &mut Self) -> Option<ChainEvent>,
+    ) -> Vec<u64> {
+        Vec::from_iter((0..3600).filter(|seconds| {
+            let event = update(*seconds, self);
+            self.step(event).is_some()
+        }))
+    }
+
+    /// Returns the first second in which the node is ready, without any event.
+    fn find_ready_second(&mut self) -> Option<u64> {
+        (0..3600).find(|_| self.step(None).is_none())
+    }
+
+    fn permits_mining(&self) -> bool {
+        self.decision.permits_mining(&self.state, self.now)
+    }
+}
+
+#[track_caller]
+fn assert_seconds(seconds: Vec<u64>, expected: impl IntoIterator<Item = u64>) {
+    assert_eq!(seconds, Vec::from_iter(expected));
+}
+
+#[test]
+fn quorum_confirms_the_tip() {
+    for (status, expected) in
+        [(SyncStatus::Ready, Some(0)), (SyncStatus::Settled, Some(1)), (SyncStatus::Behind, None)]
+    {
+        assert_eq!(Simulation::new(&create_quorum(status)).find_ready_second(), expected, "{status:?}");
+    }
+}
+
+#[test]
+fn minority_confirms_only_a_recent_tip_at_once() {
+    for (is_tip_recent, expected) in [(true, 0), (false, 60)] {
+        let mut node = Simulation::new(&[create_seed(1, TIP_WORK, SyncStatus::Ready)]);
+        node.state.is_tip_recent = is_tip_recent;
+        assert_eq!(node.find_ready_second(), Some(expected));
+    }
+}
+
+#[test]
+fn three_ready_seeds_confirm_an_old_tip_while_most_seeds_are_silent() {
+    let unconfirmed = Stage::UnconfirmedTip { supporter_count: 2, heard_count: 2, seed_count: 12 };
+    for (ready_count, expected) in [(2, Some(unconfirmed)), (3, None)] {
+        let peers =
+            Vec::from_iter((0..ready_count).map(|index| create_seed(index, TIP_WORK, SyncStatus::Ready)));
+        let mut node = Simulation::new(&peers);
+        node.rules.seed_count = 12;
+        assert_eq!(node.step(None), expected);
+    }
+}
+
+#[test]
+fn inbound_peers_neither_confirm_nor_delay() {
+    let mut node = Simulation::new(&[create_peer(PeerKind::Inbound, 0, TIP_WORK, SyncStatus::Ready); 8]);
+    node.state.is_ready = true;
+    assert_eq!(node.find_ready_second(), None);
+    assert_eq!(Simulation::with_claimant(PeerKind::Inbound, false).find_ready_second(), Some(0));
+}
+
+#[test]
+fn node_is_never_ready_below_the_minimum_work_or_below_every_peer() {
+    for (peer_work, tip_work) in [(0, 49), (TIP_WORK, TIP_WORK - 1)] {
+        let mut node = Simulation::new(&[1, 2].map(|index| create_seed(index, peer_work, SyncStatus::Ready)));
+        node.state.tip.block.work = tip_work;
+        assert_eq!(node.find_ready_second(), None);
+    }
+}
+
+#[test]
+fn unfinished_dial_delays_for_a_bounded_time() {
+    let mut node = Simulation::new(&create_quorum(SyncStatus::Ready));
+    node.state.is_dialing = true;
+    assert_eq!(node.find_ready_second(), Some(DIAL_TIMEOUT.as_secs()));
+}
+
+#[test]
+fn one_settled_seed_confirms_a_tip_against_two_ready_ones_only_after_the_minority_timeout() {
+    let peers =
+        [(1, TIP_WORK, SyncStatus::Settled), (2, 2000, SyncStatus::Ready), (3, 2000, SyncStatus::Ready)];
+    let mut node = Simulation::new(&peers.map(|(index, work, status)| create_seed(index, work, status)));
+    assert_eq!(node.find_ready_second(), Some(CLAIM_SECONDS + 60));
+}
+
+#[test]
+fn settled_quorum_confirms_an_outvoted_tip_only_after_the_minority_timeout() {
+    let mut node = Simulation::new(&create_quorum(SyncStatus::Settled));
+    node.state.peers.push(create_seed(3, CLAIMED_WORK, SyncStatus::Behind));
+    node.state.has_heavier_majority = true;
+    assert_eq!(node.find_ready_second(), Some(CLAIM_SECONDS + 60));
+}
+
+#[test]
+fn unproved_claim_costs_one_wait_although_it_rises_reconnects_or_new_blocks_arrive() {
+    for (kind, is_ready) in [(PeerKind::Seed, false), (PeerKind::Discovered, false), (PeerKind::Seed, true)] {
+        let unready_seconds =
+            Simulation::with_claimant(kind, is_ready).list_unready_seconds(|seconds, node| {
+                let tip_work = TIP_WORK + Work::from(seconds);
+                node.state.tip.block = create_block(tip_work);
+                node.state.peers[2] = create_peer(kind, 3, 2 * tip_work, SyncStatus::Ready);
+                Some(create_blocks(tip_work, create_chain(tip_work, false)))
+            });
+        assert_seconds(unready_seconds, 0..if is_ready { 0 } else { CLAIM_SECONDS });
+    }
+}
+
+#[test]
+fn cheap_deep_fork_delays_a_start_for_a_bounded_time_and_ends_no_readiness() {
+    for (kind, is_ready, expected_seconds) in [
+        (PeerKind::Seed, false, SLOW_CLAIM_TIMEOUT.as_secs()),
+        (PeerKind::Discovered, false, CLAIM_SECONDS),
+        (PeerKind::Seed, true, 0),
+    ] {
+        let mut node = Simulation::with_claimant(kind, is_ready);
+        assert_seconds(
+            node.list_unready_seconds(|_, _| Some(create_headers(600, true))),
+            0..expected_seconds,
+        );
+    }
+}
+
+#[test]
+fn near_chain_delays_a_start_only_while_new_blocks_arrive_and_ends_no_readiness() {
+    let chain = create_chain(TIP_WORK + SUFFIX_WORK, false);
+    // A block arrives every 5 s, and the download starts again after `block_count` blocks.
+    for (is_ready, block_count, expected_seconds) in
+        [(false, 1, CLAIM_SECONDS), (false, 20, 95 + CLAIM_SECONDS), (true, 20, 0)]
+    {
+        let unready_seconds =
+            Simulation::with_claimant(PeerKind::Seed, is_ready).list_unready_seconds(|seconds, _| {
+                Some(match seconds % 5 {
+                    0 => create_blocks(TIP_WORK + 1 + Work::from(seconds / 5 % block_count), chain),
+                    _ => create_headers(chain.tip.work, false),
+                })
+            });
+        assert_seconds(unready_seconds, 0..expected_seconds);
+    }
+}
+
+#[test]
+fn repeated_proof_of_a_distant_chain_lapses_without_a_block() {
+    let proofs = [
+        create_audit(CLAIMED_WORK, 1500),
+        create_headers(TIP_WORK + 1, true),
+        create_headers(TIP_WORK + SUFFIX_WORK + 1, false),
+    ];
+    for (proof, is_ready) in proofs.into_iter().flat_map(|proof| [(proof, false), (proof, true)]) {
+        let mut node = Simulation::with_claimant(PeerKind::Seed, is_ready);
+        assert_seconds(node.list_unready_seconds(|_, _| Some(proof)), 0..PROOF_SECONDS);
+    }
+}
+
+#[test]
+fn proof_outlasts_its_peer_and_a_fault() {
+    let mut node = Simulation::with_claimant(PeerKind::Seed, true);
+    node.step(Some(create_audit(CLAIMED_WORK, 1500)));
+    node.state.peers.pop();
+    node.decision.reset_conditions();
+    assert_eq!(node.find_ready_second(), Some(PROOF_SECONDS - 1));
+}
+
+#[test]
+fn proof_of_a_stranger_delays_a_start_and_ends_no_readiness() {
+    for (is_ready, expected_seconds) in [(false, PROOF_SECONDS), (true, 0)] {
+        let mut node = Simulation::with_claimant(PeerKind::Inbound, is_ready);
+        node.state.peers[0].claimed_work += 1;
+        let unready_seconds = node.list_unready_seconds(|_, _| Some(create_headers(CLAIMED_WORK, false)));
+        assert_seconds(unready_seconds, 0..expected_seconds);
+    }
+}
+
+#[test]
+fn audited_fork_of_one_seed_keeps_the_node_unready_for_the_whole_download_of_its_headers() {
+    for is_ready in [false, true] {
+        // The headers stall for a minute, and take 400 s. Then the node adopts the fork.
+        let unready_seconds =
+            Simulation::with_claimant(PeerKind::Seed, is_ready).list_unready_seconds(|seconds, node| {
+                if seconds == 460 {
+                    (node.state.tip.block, node.has_adopted_fork) = (create_block(CLAIMED_WORK), true);
+                }
+                match seconds {
+                    0 => Some(create_audit(CLAIMED_WORK, 1500)),
+                    60..460 => Some(create_headers(500 + Work::from(seconds), true)),
+                    _ => None,
+                }
+            });
+        assert_seconds(unready_seconds, 0..460);
+    }
+}
+
+#[test]
+fn slow_or_repeated_blocks_of_a_distant_chain_keep_the_node_unready() {
+    let chain = create_chain(TIP_WORK + 1, true);
+    // A block arrives every `block_seconds` for 1,000 s, and the download starts again after `block_count` blocks.
+    for (block_seconds, block_count) in [(1, 40), (20, 1000), (125, 2)] {
+        let unready_seconds = Simulation::with_claimant(PeerKind::Seed, true).list_unready_seconds(
+            |seconds, _| match seconds {
+                0 => Some(create_headers(chain.tip.work, true)),
+                1..=1000 if seconds % block_seconds == 0 => {
+                    Some(create_blocks(501 + Work::from(seconds / block_seconds % block_count), chain))
+                }
+                _ => None,
+            },
+        );
+        assert_seconds(unready_seconds, 0..1000 + PROOF_SECONDS);
+    }
+}
+
+#[test]
+fn proof_ends_once_the_tip_is_near_and_does_not_return_after_a_removal_of_blocks() {
+    let mut node = Simulation::new(&create_quorum(SyncStatus::Ready));
+    node.step(Some(create_headers(CLAIMED_WORK, false)));
+    let tip_works = [CLAIMED_WORK - SUFFIX_WORK - 1, CLAIMED_WORK - SUFFIX_WORK, TIP_WORK];
+    let readiness = tip_works.map(|work| {
+        (node.state.tip.block, node.state.is_ready) = (create_block(work), false);
+        node.step(None).is_none()
+    });
+    assert_eq!(readiness, [false, true, true]);
+}
+
+#[test]
+fn blocks_of_a_deep_fork_renew_its_claim_after_the_tip_has_passed_the_proven_work() {
+    let chain = create_chain(TIP_WORK + 10, true);
+    let unready_seconds =
+        Simulation::with_claimant(PeerKind::Seed, true).list_unready_seconds(|seconds, node| {
+            node.state.tip.block = create_block(TIP_WORK + Work::from(seconds.min(100)));
+            match seconds {
+                0 => Some(create_headers(chain.tip.work, true)),
+                1..=100 => Some(create_blocks(501 + Work::from(seconds % 50), chain)),
+                _ => None,
+            }
+        });
+    assert_seconds(unready_seconds, 0..100 + CLAIM_SECONDS);
+}
+
+#[test]
+fn close_race_counts_once_a_day_and_only_with_most_of_the_work() {
+    for (proven_work, expected_seconds) in [(899, 0), (900, PROOF_SECONDS)] {
+        let mut node = Simulation::with_claimant(PeerKind::Seed, true);
+        for _ in 0..2 {
+            // The claim stays 2 blocks ahead of a tip that grows for a minute.
+            let unready_seconds = node.list_unready_seconds(|seconds, node| {
+                let growth = Work::from(seconds.min(60));
+                node.state.tip.block = create_block(TIP_WORK + growth);
+                Some(create_audit(
+                    TIP_WORK + growth + 2,
+                    proven_work + growth * Work::from(proven_work == 900),
+                ))
+            });
+            assert_seconds(unready_seconds, 0..expected_seconds);
+            node.now += CLOSE_RACE_INTERVAL;
+        }
+    }
+}
+
+#[test]
+fn distant_chain_stops_a_starting_or_outvoted_miner_for_a_bounded_time_and_no_running_one() {
+    let chain = create_chain(1500, true);
+    for (was_ready, is_outvoted, delay) in
+        [(true, false, Duration::ZERO), (true, true, MINING_DELAY), (false, false, MINING_DELAY)]
+    {
+        let mut node = Simulation::with_claimant(PeerKind::Seed, was_ready);
+        node.state.has_heavier_majority = is_outvoted;
+        node.step(Some(create_headers(1500, true)));
+        for seconds in 0..400 {
+            assert!(node.step(Some(create_blocks(501, chain))).is_some());
+            assert_eq!(node.permits_mining(), seconds >= delay.as_secs(), "after {seconds} s");
+        }
+        node.step(Some(create_blocks(TIP_WORK + 1, chain)));
+        assert!(!node.permits_mining(), "the miner continues on a tip that is being replaced");
+    }
+}
+
+#[test]
+fn miner_with_an_old_tip_awaits_inbound_peers_and_their_claims() {
+    let claimant = create_peer(PeerKind::Inbound, 0, CLAIMED_WORK, SyncStatus::Behind);
+    for (is_miner, is_tip_recent, peers, expected) in [
+        (true, false, vec![], LISTENING_DURATION.as_secs()),
+        (true, false, vec![claimant], CLAIM_SECONDS),
+        (true, true, vec![claimant], 0),
+        (false, false, vec![claimant], 0),
+    ] {
+        let mut node = Simulation::new(&peers);
+        (node.rules.seed_count, node.rules.known_count, node.rules.is_miner) = (0, 0, is_miner);
+        node.state.is_tip_recent = is_tip_recent;
+        assert_eq!(node.find_ready_second(), Some(expected));
+    }
+}
+
+#[test]
+fn node_with_an_old_tip_awaits_the_peers_that_it_knows_once_and_for_a_bounded_time() {
+    let create_known = |index, status| create_peer(PeerKind::Remembered, index, TIP_WORK, status);
+    for (seed_count, peers, is_tip_recent, expected) in [
+        (0, vec![], false, 60),
+        (0, vec![], true, 0),
+        (0, vec![create_peer(PeerKind::Discovered, 1, TIP_WORK, SyncStatus::Ready)], false, 60),
+        (0, vec![create_known(1, SyncStatus::Ready)], false, 0),
+        (0, vec![create_known(1, SyncStatus::Settled)], false, 60),
+        (0, vec![create_known(1, SyncStatus::Settled), create_known(2, SyncStatus::Settled)], false, 0),
+        (1, vec![create_seed(1, TIP_WORK, SyncStatus::Settled)], false, 60),
+    ] {
+        let mut node = Simulation::new(&peers);
+        (node.rules.seed_count, node.state.is_tip_recent) = (seed_count, is_tip_recent);
+        assert_eq!(node.find_ready_second(), Some(expected));
+        node.decision.reset_conditions();
+        node.state.is_ready = false;
+        assert!(node.find_ready_second().is_some_and(|seconds| seconds <= 1));
+    }
+}

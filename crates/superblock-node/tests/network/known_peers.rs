@@ -1,0 +1,74 @@
+//! A node with an old disk hears the peers that it knows, and those that know it, before it mines or vouches.
+
+use std::{net::Ipv6Addr, time::Duration};
+
+use superblock_chain::MemoryChain;
+use superblock_node::MinerConfig;
+use superblock_wire::PeerAddress;
+use tokio::time::sleep;
+
+use crate::{fixture::*, scripted_peer::ScriptedPeer};
+
+/// Returns a chain that ended 20 hours ago, and the same with 36 more blocks.
+fn create_chains() -> (MemoryChain, MemoryChain) {
+    let old_chain = create_chain(100, 1200);
+    let chain = extend_chain(&old_chain, 36);
+    (old_chain, chain)
+}
+
+/// Returns the directory of a stopped node that has had `seed` as its peer.
+async fn follow_and_stop(chain: &MemoryChain, seed: &TestNode) -> NodeSetup {
+    let node = TestNode::start(chain, &[seed.address()]).await;
+    let path = node.setup.config.data_directory.join("node.known-peers");
+    wait_until("the node has saved its peers", || path.exists()).await;
+    node.stop().await
+}
+
+#[tokio::test]
+async fn miner_without_seeds_takes_the_blocks_of_a_peer_that_dials_it_before_it_mines() {
+    let (old_chain, chain) = create_chains();
+    let miner_config = Some(MinerConfig { block_interval: Some(100 * TIMEOUT) });
+    let miner =
+        NodeSetup::new(&old_chain, &[]).change_config(|config| config.miner = miner_config).start().await;
+    sleep(Duration::from_millis(300)).await;
+    ScriptedPeer::new(&chain).start_session(miner.address()).await;
+    wait_until("the miner has filled the gap", || miner.node.handle().metrics().mined_block_count.get() > 0)
+        .await;
+    assert_eq!(miner.find_transaction(&build_transaction("extension", 101)), Some(101));
+}
+
+#[tokio::test]
+async fn node_asks_a_listed_peer_that_is_no_seed() {
+    let (old_chain, chain) = create_chains();
+    let listed_peer = TestNode::start(&chain, &[]).await;
+    let setup = NodeSetup::new(&old_chain, &[])
+        .change_config(|config| config.relayed_peers = vec![listed_peer.address().clone()]);
+    assert_eq!(setup.start().await.wait_for_ready_tip().await, get_tip(&chain));
+}
+
+#[tokio::test]
+async fn node_without_seeds_asks_its_earlier_peers_and_starts_if_they_are_gone() {
+    let (old_chain, chain) = create_chains();
+    let peer = TestNode::start(&old_chain, &[]).await;
+    let setup = follow_and_stop(&old_chain, &peer).await.change_config(|config| config.network.peers.clear());
+    peer.submit_chain(&chain).await;
+    let node = setup.start().await;
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+
+    peer.stop().await;
+    let setup =
+        node.stop().await.change_config(|config| config.peers.minority_timeout = Duration::from_secs(1));
+    assert_eq!(setup.start().await.wait_for_ready_tip().await, get_tip(&chain));
+}
+
+#[tokio::test]
+async fn seed_whose_address_no_longer_resolves_is_dialed_at_its_last_socket() {
+    let chain = create_chain(100, 0);
+    let seed = TestNode::start(&chain, &[]).await;
+    // An address outside the family of `source_ip` fails like a missing name, without a query to a name server.
+    let setup = follow_and_stop(&chain, &seed).await.change_config(|config| {
+        config.network.peers = vec![PeerAddress::new(seed.address().key, (Ipv6Addr::LOCALHOST, 1).into())];
+        (config.peers.source_ip, config.peers.is_discovery_enabled) = (Some([127, 0, 0, 1].into()), false);
+    });
+    assert_eq!(setup.start().await.wait_for_ready_tip().await, get_tip(&chain));
+}
