@@ -4,7 +4,7 @@ use superblock_chain::{BlockReference, Work};
 use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof};
 
 use crate::{
-    Evidence, OPTIONAL_HEADER_LIMIT, PeerIndex, RememberedAudit, RequestId, StoredTipRelation, TipIndex,
+    Evidence, OPTIONAL_HEADER_LIMIT, RememberedAudit, RequestId, StoredTipRelation, TipIndex,
     UndecidedReason, chain::compute_dense_work, compute_work_ratio,
 };
 
@@ -251,33 +251,6 @@ impl Evidence {
             }
         }
         requirement.work
-    }
-
-    /// Returns the real work that the adopted `winner` has shown against the claims and known tips of an honest `peer`, or 0.
-    /// A later claim of `peer` with at most this work needs no further audit.
-    pub fn compute_audited_work(&self, winner: TipIndex, peer: PeerIndex) -> Work {
-        let works = self.list_peer_claims(peer).filter_map(|claim| {
-            let remembered_audit = self
-                .find_remembered_audit(winner, claim.tip)
-                .filter(|_| self.is_audit_remembered(winner, claim.tip));
-            let audited_work = self.find_audited_tip(winner, claim.tip).and_then(|tip| {
-                let (requirement, proof) =
-                    (self.build_requirement(tip, claim.tip), self.get_tip(tip).proof()?);
-                let fork_height = proof.find_at_or_below(requirement.start.height).header.height;
-                Some(match proof.compute_fork_level(fork_height) {
-                    0 => self.get_tip(winner).block.work,
-                    _ => self.compute_sampled_work(tip, requirement),
-                })
-            });
-            // A peer that catches up names the chain that it downloads, and `winner` has beaten that too.
-            let known_work = self
-                .list_known_tips(claim)
-                .map(|known| known.tip.work)
-                .filter(|work| *work <= self.get_tip(winner).block.work)
-                .max();
-            audited_work.max(remembered_audit.map(|audit| audit.work)).max(known_work)
-        });
-        works.max().unwrap_or(0)
     }
 
     /// Returns the most work that the samples show after the fork point of the costliest of `audits`, each of which

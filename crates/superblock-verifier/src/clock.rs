@@ -103,6 +103,17 @@ impl LinkClock {
         self.elapsed = elapsed;
     }
 
+    /// Moves to the driver's time `elapsed`, and counts none of the time since the last input. The caller knows that the process has run.
+    pub fn skip_to(&mut self, elapsed: Duration) {
+        self.elapsed = elapsed.max(self.elapsed);
+        self.wake_time = self.elapsed;
+    }
+
+    /// Records an event after which no claim is fresh, as after a suspension.
+    pub fn record_interruption(&mut self) {
+        self.is_suspended = true;
+    }
+
     /// Records that `byte_count` bytes have just arrived.
     pub fn record_read(&mut self, byte_count: usize) {
         self.read_byte_count = self.read_byte_count.saturating_add(byte_count.try_into().unwrap_or(u32::MAX));

@@ -1,4 +1,4 @@
-//! All that one sync has learned. Only the [`Verifier`](crate::Verifier) adds to it.
+//! All that a call has learned since its last restart, with the claims from before that. Only the [`Verifier`](crate::Verifier) adds to it.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -53,6 +53,7 @@ pub struct Peer {
     /// Whether any request has gone to it, or has named it to a relay.
     pub is_asked: bool,
     has_claimed: bool,
+    pub(crate) is_drawn: bool,
     /// Whether the monitors' marks have left it out of the draw.
     pub is_excluded: bool,
     /// The machines that have answered directly while they were ready.
@@ -134,8 +135,8 @@ pub(crate) enum Origin {
         replica: usize,
         ends_window: bool,
     },
-    /// A relay chooses which of a peer's machines it asks, so such a claim ends no window.
-    Relay,
+    /// A relay or a query chooses which of a peer's machines it asks, so such a claim ends no window.
+    AnyMachine,
 }
 
 impl Origin {
@@ -144,15 +145,30 @@ impl Origin {
     }
 }
 
-/// The evidence of one sync.
+/// Returns the ancestors that `claim` names. Without `details`, its higher aligned ancestor replaces its parents.
+pub(crate) fn list_claim_ancestors(
+    consensus: &Consensus,
+    claim: &Claim,
+    details: Option<&ClaimDetails>,
+) -> [NamedBlock; 5] {
+    let unknown = ClaimDetails::default();
+    let mut ancestors = list_named_ancestors(consensus, claim, details.unwrap_or(&unknown));
+    if details.is_none() {
+        let aligned_ancestor = ancestors[unknown.parents.len()];
+        ancestors[..unknown.parents.len()].fill(aligned_ancestor);
+    }
+    ancestors
+}
+
+/// The evidence of one sync and of the queries that follow it.
 #[derive(Debug)]
 pub struct Evidence {
     pub(crate) consensus: Consensus,
     pub(crate) policy: Policy,
     pub(crate) stored: Option<StoredChain>,
-    /// The whole list. Those before `draw_position` have been drawn or excluded.
+    /// The whole list. None from `draw_end` on has been drawn.
     pub(crate) peers: Vec<Peer>,
-    pub(crate) draw_position: usize,
+    pub(crate) draw_end: usize,
     pub(crate) monitors: Vec<Monitor>,
     pub(crate) has_applied_marks: bool,
     pub(crate) claims: Vec<ClaimRecord>,
@@ -179,6 +195,7 @@ impl Evidence {
             windows: vec![Window::Open; candidate.replica_count.max(1)],
             is_asked: false,
             has_claimed: false,
+            is_drawn: false,
             is_excluded: false,
             ready_replicas: BTreeSet::new(),
             is_delisted: false,
@@ -197,7 +214,7 @@ impl Evidence {
             policy,
             stored,
             peers: candidates.iter().map(create_peer).collect(),
-            draw_position: 0,
+            draw_end: 0,
             monitors: Vec::new(),
             has_applied_marks: false,
             claims: Vec::new(),
@@ -207,6 +224,11 @@ impl Evidence {
             ancestries: Vec::new(),
             updates: Vec::new(),
         }
+    }
+
+    pub(crate) fn mark_drawn(&mut self, PeerIndex(index): PeerIndex) {
+        self.peers[index].is_drawn = true;
+        self.draw_end = self.draw_end.max(index + 1);
     }
 
     pub(crate) fn insert_tip(&mut self, header: Header, hash: Hash) -> Result<TipIndex, ProofError> {
@@ -253,11 +275,11 @@ impl Evidence {
         origin: Origin,
         request: RequestId,
         claim: &Claim,
-        details: &ClaimDetails,
+        details: Option<&ClaimDetails>,
     ) -> Result<TipIndex, ProofError> {
         let tip = self.insert_tip(claim.tip.header, claim.tip.compute_hash())?;
         let index =
-            self.insert_claim(peer, tip, list_named_ancestors(&self.consensus, claim, details), request);
+            self.insert_claim(peer, tip, list_claim_ancestors(&self.consensus, claim, details), request);
         self.peers[peer.0].has_heard_network |= claim.is_ready;
         let (record, peer) = (&mut self.claims[index], &mut self.peers[peer.0]);
         let is_first_claim = !std::mem::replace(&mut peer.has_claimed, true);
@@ -269,10 +291,10 @@ impl Evidence {
             record.is_late &= !ends_window
                 || std::mem::replace(&mut peer.windows[replica], Window::Answered) != Window::Open;
         }
-        record.machines.is_relayed |= matches!(origin, Origin::Relay);
+        record.machines.is_relayed |= matches!(origin, Origin::AnyMachine);
         record.request = record.request.max(request);
         record.ready_request = record.ready_request.max(claim.is_ready.then_some(request));
-        peer.list_version = peer.list_version.max(details.list_version);
+        peer.list_version = peer.list_version.max(details.map_or(0, |details| details.list_version));
         self.update_tip(tip);
         Ok(tip)
     }
@@ -349,8 +371,8 @@ impl Evidence {
 
     /// Returns the peers that have been drawn, the skipped ones included.
     pub fn list_drawn_peers(&self) -> impl Iterator<Item = (PeerIndex, &Peer)> + Clone {
-        let peers = self.peers[..self.draw_position].iter().enumerate();
-        peers.filter(|(_, peer)| !peer.is_excluded).map(|(index, peer)| (PeerIndex(index), peer))
+        let peers = self.peers[..self.draw_end].iter().enumerate();
+        peers.filter(|(_, peer)| peer.is_drawn).map(|(index, peer)| (PeerIndex(index), peer))
     }
 
     /// Returns the facts about `tip`.

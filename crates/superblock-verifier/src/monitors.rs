@@ -132,7 +132,7 @@ impl Evidence {
             return;
         }
         let listed_count = self.peers.iter().filter(|peer| !peer.is_delisted).count();
-        let undrawn = (self.draw_position..self.peers.len()).map(PeerIndex);
+        let undrawn = (0..self.peers.len()).filter(|index| !self.peers[*index].is_drawn).map(PeerIndex);
         let mut marked = Vec::from_iter(undrawn.filter(|peer| self.is_marked(*peer)));
         marked.sort_by_key(|peer| self.count_marks(&self.peers[peer.0]).0 < self.count_majority());
         marked.truncate((2 * listed_count / 5).min(listed_count.saturating_sub(MINIMUM_ELIGIBLE_COUNT)));

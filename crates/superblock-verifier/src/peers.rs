@@ -57,13 +57,9 @@ impl Evidence {
         self.peers.iter().filter(|peer| !peer.is_excluded).count()
     }
 
-    pub(crate) fn is_drawn(&self, peer: PeerIndex) -> bool {
-        peer.0 < self.draw_position && !self.peers[peer.0].is_excluded
-    }
-
     /// Returns the number of peers that can still be drawn.
     pub fn count_undrawn_peers(&self) -> usize {
-        self.count_eligible_peers().min(MAXIMUM_ASKED_PEERS) - self.list_drawn_peers().count()
+        self.count_eligible_peers().min(MAXIMUM_ASKED_PEERS).saturating_sub(self.list_drawn_peers().count())
     }
 
     /// Returns the number of peers to draw until the whole list, or 32 of it, has been drawn.

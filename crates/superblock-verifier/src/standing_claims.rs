@@ -1,9 +1,11 @@
 //! The claims that one sync passes to the next sync of the same call.
 
-use superblock_chain::{Consensus, Hash, Header, Work};
-use superblock_wire::{Claim, ClaimDetails, KnownTip, PublicKey, message::list_named_ancestors};
+use superblock_chain::{Consensus, Hash, Header};
+use superblock_wire::{Claim, ClaimDetails, KnownTip, PublicKey};
 
-use crate::{Evidence, KnownTipRecord, MAXIMUM_ASKED_PEERS, PeerIndex, RequestId, Tip, tip::NamedBlock};
+use crate::{
+    Evidence, KnownTipRecord, PeerIndex, RequestId, Tip, evidence::list_claim_ancestors, tip::NamedBlock,
+};
 
 /// An authentic claim that an earlier sync has not refuted.
 #[derive(Clone, Debug)]
@@ -25,18 +27,11 @@ impl StandingClaim {
         details: Option<&ClaimDetails>,
     ) -> Option<Self> {
         let tip = Tip::new(consensus, claim.tip.header, claim.tip.compute_hash()).ok()?;
-        let unknown = ClaimDetails::default();
-        let mut ancestors = list_named_ancestors(consensus, claim, details.unwrap_or(&unknown));
-        if details.is_none() {
-            // The aligned ancestors follow the parents, and the higher one replaces those.
-            let aligned_ancestor = ancestors[unknown.parents.len()];
-            ancestors[..unknown.parents.len()].fill(aligned_ancestor);
-        }
         Some(Self {
             key,
             header: *tip.header(),
             hash: tip.block.hash,
-            ancestors,
+            ancestors: list_claim_ancestors(consensus, claim, details),
             known_tips: Vec::new(),
             lacks_known_tips: false,
         })
@@ -54,11 +49,6 @@ impl StandingClaim {
     /// Returns the claimant's key.
     pub fn key(&self) -> PublicKey {
         self.key
-    }
-
-    /// Returns the claimed work.
-    pub fn work(&self) -> Work {
-        self.header.work
     }
 }
 
@@ -80,9 +70,12 @@ impl Evidence {
     }
 
     pub(crate) fn inherit_claim(&mut self, claim: &StandingClaim) {
-        let mut peers = self.peers.iter().take(MAXIMUM_ASKED_PEERS);
-        let peer = peers.position(|peer| peer.candidate.key == claim.key).expect("the claimant can be drawn");
-        self.draw_position = self.draw_position.max(peer + 1);
+        let peer = self
+            .peers
+            .iter()
+            .position(|peer| peer.candidate.key == claim.key)
+            .expect("the claimant is a candidate");
+        (0..=peer).for_each(|index| self.mark_drawn(PeerIndex(index)));
         let tip =
             self.insert_tip(claim.header, claim.hash).expect("an earlier sync has validated the header");
         let index = self.insert_claim(PeerIndex(peer), tip, claim.ancestors, RequestId::default());

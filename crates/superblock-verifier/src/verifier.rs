@@ -29,12 +29,18 @@ use crate::{
 /// this delay, in which the replies that wait in the sockets are read.
 const READ_DELAY: Duration = Duration::from_millis(20);
 
+/// The nonce of a request for a claim.
+#[derive(Clone, Debug)]
+struct RequestNonce {
+    value: Nonce,
+    /// Set if it derives from attestations.
+    seed: Option<NonceSeed>,
+}
+
 #[derive(Debug)]
 struct RequestState {
     endpoint: Endpoint,
-    nonce: Nonce,
-    /// The origin of `nonce`, if that derives from attestations.
-    nonce_seed: Option<NonceSeed>,
+    nonce: RequestNonce,
     /// Whether it is the first request for the machine's claim.
     ends_window: bool,
     /// Whether it has been opened without the datagrams that its machine must get before its window closes.
@@ -73,6 +79,8 @@ pub struct Verifier {
     expired_requests: Vec<(Duration, RequestId)>,
     /// The nonces of the unanswered requests for attestations.
     attestation_nonces: Vec<Nonce>,
+    /// The nonces of the queries beside and after the sync.
+    query_nonces: Vec<RequestNonce>,
     /// Whether the timers have been restarted for the first answer.
     has_answer: bool,
     defers_datagrams: bool,
@@ -97,6 +105,7 @@ impl Verifier {
             requests: BTreeMap::new(),
             expired_requests: Vec::new(),
             attestation_nonces: Vec::new(),
+            query_nonces: Vec::new(),
             has_answer: false,
             defers_datagrams: false,
             overload_deadline: Duration::ZERO,
@@ -160,10 +169,9 @@ impl Verifier {
 
     /// Draws the next candidate, if any is left. It must be heard, unless it is remembered and never asked.
     pub fn draw_peer(&mut self) -> Option<PeerIndex> {
-        let Evidence { peers, draw_position, .. } = &self.evidence;
-        let index = (*draw_position..peers.len()).find(|index| !peers[*index].is_excluded);
+        let index = self.evidence.peers.iter().position(|peer| !peer.is_drawn && !peer.is_excluded);
         let index = index.filter(|_| self.evidence.count_undrawn_peers() > 0)?;
-        self.evidence.draw_position = index + 1;
+        self.evidence.mark_drawn(PeerIndex(index));
         Some(PeerIndex(index))
     }
 
@@ -172,7 +180,7 @@ impl Verifier {
     ///
     /// # Panics
     ///
-    /// Panics unless the claimant is among the first [`MAXIMUM_ASKED_PEERS`](crate::MAXIMUM_ASKED_PEERS) candidates.
+    /// Panics unless the claimant is a candidate.
     pub fn inherit_claim(&mut self, claim: &StandingClaim) {
         self.evidence.inherit_claim(claim);
     }
@@ -224,6 +232,12 @@ impl Verifier {
         has_changed
     }
 
+    fn create_nonce(&mut self) -> RequestNonce {
+        let (salt, challenges) = (self.generator.random(), self.evidence.list_challenges());
+        let seed = (!challenges.is_empty()).then_some(NonceSeed { salt, challenges });
+        RequestNonce { value: seed.as_ref().map_or(mark_nonce(salt), NonceSeed::derive_nonce), seed }
+    }
+
     fn open_request(
         &mut self,
         endpoint: Endpoint,
@@ -231,19 +245,16 @@ impl Verifier {
         questions: Vec<Question>,
         limit: TimeLimit,
     ) -> RequestId {
-        assert!(self.evidence.is_drawn(PeerIndex(endpoint.peer)), "{endpoint:?} has not been drawn");
+        assert!(self.evidence.peers[endpoint.peer].is_drawn, "{endpoint:?} has not been drawn");
         let id = self.timeouts.open_request(
             endpoint,
             limit,
             self.evidence.uses_datagrams(PeerIndex(endpoint.peer)),
         );
         self.evidence.peers[endpoint.peer].is_asked = true;
-        let (salt, challenges) = (self.generator.random(), self.evidence.list_challenges());
-        let nonce_seed = (!challenges.is_empty()).then_some(NonceSeed { salt, challenges });
         let state = RequestState {
             endpoint,
-            nonce: nonce_seed.as_ref().map_or(mark_nonce(salt), NonceSeed::derive_nonce),
-            nonce_seed,
+            nonce: self.create_nonce(),
             ends_window: false,
             lacks_datagrams: false,
             relayed_peers: Vec::new(),
@@ -282,7 +293,7 @@ impl Verifier {
         let state = self.get_request_mut(id);
         (state.ends_window, state.lacks_datagrams) = (ends_window, lacks_datagrams);
         if has_monitors {
-            let request = Request::SignedClaim { nonce: state.nonce };
+            let request = Request::SignedClaim { nonce: state.nonce.value };
             state.questions = vec![Question { request, responses: vec![Expected::SignedClaim] }];
         }
         id
@@ -313,7 +324,8 @@ impl Verifier {
         let peers: Vec<_> = peers
             .iter()
             .filter(|peer| {
-                self.evidence.is_drawn(**peer) && self.evidence.peers[peer.0].candidate.signing_key.is_some()
+                self.evidence.peers[peer.0].is_drawn
+                    && self.evidence.peers[peer.0].candidate.signing_key.is_some()
             })
             .take(MAXIMUM_RELAYED_PEERS)
             .copied()
@@ -321,7 +333,7 @@ impl Verifier {
         peers.iter().for_each(|peer| self.evidence.peers[peer.0].is_asked = true);
         let keys = peers.iter().map(|peer| shorten_key(&self.evidence.peers[peer.0].candidate.key)).collect();
         let state = self.get_request_mut(id);
-        let request = Request::Relay(RelayRequest { nonce: state.nonce, peers: keys });
+        let request = Request::Relay(RelayRequest { nonce: state.nonce.value, peers: keys });
         (state.relayed_peers, state.questions) =
             (peers, vec![Question { request, responses: vec![Expected::RelayedClaims] }]);
         id
@@ -340,7 +352,7 @@ impl Verifier {
 
     /// Returns the nonce with which `id` asks for a signed claim.
     pub fn get_nonce(&self, id: RequestId) -> Nonce {
-        self.requests[&id].nonce
+        self.requests[&id].nonce.value
     }
 
     /// Returns the unanswered questions of `id`.
@@ -372,7 +384,7 @@ impl Verifier {
             pending.extend(responses.iter().map(|expected| (request.clone(), expected.clone())));
         }
         let RequestState { tip, questions, nonce, .. } = &self.requests[&id];
-        let nonce = self.evidence.has_monitors().then_some(*nonce);
+        let nonce = self.evidence.has_monitors().then_some(nonce.value);
         encode_questions(tip.map(|tip| self.evidence.get_tip(tip)), nonce, questions).0
     }
 
@@ -433,7 +445,7 @@ impl Verifier {
                 evidence.peers[state.endpoint.peer].stated_signing_key = Some(signing_key);
             }
             (Expected::Claim, Response::Claim(claim)) => {
-                let tip = evidence.add_claim(peer, origin, id, &claim, &state.details)?;
+                let tip = evidence.add_claim(peer, origin, id, &claim, Some(&state.details))?;
                 match claim.is_ready {
                     true => evidence.expire_known_tips(peer, origin, id, &state.known_tips),
                     false => {
@@ -462,7 +474,7 @@ impl Verifier {
             (_, Response::UnknownTip { claim, details })
                 if state.tip.is_some() && !evidence.has_monitors() =>
             {
-                let new_tip = evidence.add_claim(peer, origin, id, &claim, &details)?;
+                let new_tip = evidence.add_claim(peer, origin, id, &claim, Some(&details))?;
                 self.record_unknown_tip(id, new_tip);
                 return Ok(());
             }
@@ -503,7 +515,7 @@ impl Verifier {
     /// Adds those claims of `relayed` that are valid for the relay request `id`, which it answers. Any other claim
     /// is an omission, and an omission has no effect.
     pub fn add_relayed_claims(&mut self, id: RequestId, relayed: &RelayedClaims) {
-        let root = relayed.compute_root(&self.requests[&id].nonce);
+        let root = relayed.compute_root(&self.requests[&id].nonce.value);
         let mut peers: Vec<_> =
             std::mem::take(&mut self.get_request_mut(id).relayed_peers).into_iter().map(Some).collect();
         for (position, signed) in relayed.list_claims() {
@@ -523,20 +535,32 @@ impl Verifier {
         relay: Option<(&RelayedClaims, Nonce)>,
         signed: &SignedClaim,
     ) -> Option<TipIndex> {
-        let (state, evidence) = (&self.requests[&id], &mut self.evidence);
-        let (origin, nonce) =
-            relay.map_or((state.get_origin(), state.nonce), |(_, root)| (Origin::Relay, root));
+        let state = &self.requests[&id];
+        let origin = if relay.is_some() { Origin::AnyMachine } else { state.get_origin() };
+        self.add_verified_claim(peer, origin, id, &state.nonce.clone(), relay, signed)
+    }
+
+    fn add_verified_claim(
+        &mut self,
+        peer: PeerIndex,
+        origin: Origin,
+        id: RequestId,
+        RequestNonce { value, seed }: &RequestNonce,
+        relay: Option<(&RelayedClaims, Nonce)>,
+        signed: &SignedClaim,
+    ) -> Option<TipIndex> {
+        let (evidence, nonce) = (&mut self.evidence, relay.map_or(*value, |(_, root)| root));
         let Candidate { key, signing_key, .. } = evidence.peers[peer.0].candidate;
         let (claim, details) =
             signed.verify(&evidence.consensus.genesis().hash, &key, &signing_key?, &nonce)?;
-        let tip = evidence.add_claim(peer, origin, id, &claim, &details).ok()?;
+        let tip = evidence.add_claim(peer, origin, id, &claim, Some(&details)).ok()?;
         match claim.is_ready {
             true => evidence.expire_known_tips(peer, origin, id, signed.known_tips()),
             false => evidence.add_known_tips(peer, tip, origin, signed.known_tips(), self.timeouts.next_id()),
         }
         let index = evidence.find_claim(peer, tip).expect("the claim has been added");
         let complaint = &mut evidence.claims[index].complaint;
-        if let Some(seed) = &state.nonce_seed
+        if let Some(seed) = seed
             && (complaint.is_none() || !signed.known_tips().is_empty())
         {
             let relayed = relay.map(|(relayed, _)| relayed);
@@ -544,6 +568,45 @@ impl Verifier {
         }
         self.record_first_answer();
         Some(tip)
+    }
+
+    /// Returns the nonce for which the claims in further queries must be signed, if the list has monitors.
+    pub fn create_query_nonce(&mut self) -> Option<Nonce> {
+        let nonce = self.evidence.has_monitors().then(|| self.create_nonce())?;
+        Some(self.query_nonces.push_mut(nonce).value)
+    }
+
+    /// Adds the claim in `response`, with which `peer` has answered a query over Noise, and draws that peer. With monitors, it must be signed.
+    ///
+    /// It ends no window, and counts as no fresh support. If it is the peer's first and unready, the peer's machines must be
+    /// asked for their known tips.
+    pub fn add_query_response(&mut self, peer: PeerIndex, response: &Response) {
+        let (id, origin, had_answered) =
+            (RequestId::default(), Origin::AnyMachine, self.evidence.peers[peer.0].has_answered());
+        let tip = match (response, self.evidence.has_monitors()) {
+            (Response::Claim(claim), false) => self.evidence.add_claim(peer, origin, id, claim, None).ok(),
+            (Response::UnknownTip { claim, details }, false) => {
+                self.evidence.add_claim(peer, origin, id, claim, Some(details)).ok()
+            }
+            (Response::SignedClaim { signed, known_tips }, true) => {
+                let signed = signed.clone().with_known_tips(known_tips.clone());
+                self.query_nonces
+                    .clone()
+                    .iter()
+                    .rev()
+                    .find_map(|nonce| self.add_verified_claim(peer, origin, id, nonce, None, &signed))
+            }
+            _ => None,
+        };
+        if tip.is_some() && !had_answered {
+            self.evidence.mark_drawn(peer);
+            let is_ready = self.evidence.list_peer_claims(peer).any(|claim| claim.ready_request.is_some());
+            let peer = &mut self.evidence.peers[peer.0];
+            peer.is_asked = true;
+            if !is_ready {
+                peer.windows.fill(Window::Open);
+            }
+        }
     }
 
     /// Adds the unauthenticated `body`, and returns true, if it answers `request`, a question of the round `id`.

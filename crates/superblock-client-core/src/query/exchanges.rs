@@ -113,6 +113,12 @@ impl Exchanges {
         }
     }
 
+    /// With a `nonce`, the peers must sign their claims for it. The caller verifies those.
+    pub fn with_claim_nonce(mut self, nonce: Option<Nonce>) -> Self {
+        self.protocol.claim_nonce = nonce;
+        self
+    }
+
     /// Returns the link time.
     pub fn get_time(&self) -> Duration {
         self.protocol.timeouts.clock().now()

@@ -14,7 +14,7 @@ use superblock_wire::{
     Claim, KnownTip, MARKED_DETAILS_REQUEST, Request, Response,
     datagram::{Nonce, SignedClaim},
     decode, encode,
-    message::{MAXIMUM_MESSAGE_BYTES, encode_batch, shorten_hash},
+    message::{MAXIMUM_MESSAGE_BYTES, ShortHash, encode_batch, encode_signed_batch, shorten_hash},
 };
 
 use crate::requests::Protocol;
@@ -73,13 +73,22 @@ pub(super) struct RoundProtocol {
     pub(super) known_tips: Vec<KnownTip>,
     /// The size limit of a response without one of its own.
     pub(super) response_bytes: usize,
+    /// If it is set, a peer must sign for it each claim of another tip than the round's.
+    pub(super) claim_nonce: Option<Nonce>,
     /// The reply in the last input.
     pub(super) reply: Option<(RequestId, Reply)>,
 }
 
+fn encode_selection(tip: Option<ShortHash>, nonce: Option<Nonce>, requests: &mut Vec<Vec<u8>>) -> Vec<u8> {
+    match tip.zip(nonce) {
+        Some((tip, nonce)) => encode_signed_batch(nonce, tip, requests),
+        None => encode_batch(tip, requests),
+    }
+}
+
 impl Round {
     /// Several requests go in batches, whose responses a node writes together.
-    fn encode_requests(&self, claim: &Claim) -> Vec<Vec<u8>> {
+    fn encode_requests(&self, claim: &Claim, nonce: Option<Nonce>) -> Vec<Vec<u8>> {
         let mut requests: Vec<_> = self.requests.iter().map(encode).collect();
         if !self.transactions.is_empty() {
             let pairs = requests.into_iter().zip(self.transactions.iter().cloned());
@@ -87,7 +96,11 @@ impl Round {
         }
         let mut messages = Vec::new();
         while requests.len() > 1 {
-            messages.push(encode_batch(Some(shorten_hash(&claim.tip.compute_hash())), &mut requests));
+            messages.push(encode_selection(
+                Some(shorten_hash(&claim.tip.compute_hash())),
+                nonce,
+                &mut requests,
+            ));
         }
         messages.append(&mut requests);
         messages
@@ -104,13 +117,14 @@ impl Protocol for RoundProtocol {
         let round = &self.rounds[&attempt.endpoint.peer];
         if let (Stage::Ready(claim), false) = (attempt.stage, is_new_connection) {
             attempt.stage = Stage::AwaitingResponses(claim);
-            return round.encode_requests(&claim);
+            return round.encode_requests(&claim, self.claim_nonce);
         }
         let mut requests = Vec::from_iter(round.requests_known_tips.then(|| MARKED_DETAILS_REQUEST.to_vec()));
-        requests.push(encode(&Request::Claim));
+        let nonce = self.claim_nonce.filter(|_| round.tip.is_none());
+        requests.push(encode(&nonce.map_or(Request::Claim, |nonce| Request::SignedClaim { nonce })));
         attempt.stage =
             if round.requests_known_tips { Stage::AwaitingKnownTips } else { Stage::AwaitingClaim };
-        vec![encode_batch(round.tip.as_ref().map(shorten_hash), &mut requests)]
+        vec![encode_selection(round.tip.as_ref().map(shorten_hash), self.claim_nonce, &mut requests)]
     }
 
     fn get_read_limit(&self, id: RequestId) -> usize {
@@ -139,7 +153,16 @@ impl Protocol for RoundProtocol {
                 self.known_tips.extend(known_tips);
                 return attempt.stage = Stage::AwaitingClaim;
             }
-            (Stage::AwaitingClaim, Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. })) => {
+            (Stage::AwaitingClaim, Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. }))
+                if self.claim_nonce.is_none() || round.tip == Some(claim.tip.compute_hash()) =>
+            {
+                attempt.stage = Stage::Ready(claim);
+                Reply::Claim(claim)
+            }
+            (Stage::AwaitingClaim, Ok(Response::SignedClaim { signed, .. }))
+                if self.claim_nonce.is_some() =>
+            {
+                let claim = signed.get_unverified_claim().0;
                 attempt.stage = Stage::Ready(claim);
                 Reply::Claim(claim)
             }

@@ -59,6 +59,8 @@ pub enum Input<'a> {
     NoAddress(Endpoint),
     /// The names of `peer` have resolved to `count` machines.
     ReplicaCount { peer: usize, count: usize },
+    /// The caller will start again, for example on another network. The machine reads what its sockets hold, and ends as after a suspension.
+    Interruption,
     /// The time of [`StateMachine::poll_timeout`] has come.
     Timeout,
 }

@@ -421,6 +421,7 @@ impl RequestTable {
             Input::Lookup { endpoint, is_pending } => {
                 protocol.timeouts_mut().record_lookup(endpoint, is_pending)
             }
+            Input::Interruption => protocol.timeouts_mut().clock_mut().record_interruption(),
             Input::NoAddress(_) | Input::ReplicaCount { .. } | Input::Timeout => {}
         }
         self.remove_ended_requests(protocol.timeouts_mut());

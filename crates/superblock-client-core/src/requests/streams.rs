@@ -86,6 +86,11 @@ impl RequestTable {
         protocol.timeouts_mut().record_attempt(id);
     }
 
+    /// Forgets the idle connections, which the driver has closed.
+    pub(crate) fn remove_idle_connections(&mut self) {
+        self.idle_connections.clear();
+    }
+
     /// Returns the request that `connection` carries.
     pub(crate) fn find_request(&self, connection: ConnectionId) -> Option<RequestId> {
         self.entries.iter().find_map(|(id, entry)| entry.uses_connection(connection).then_some(*id))

@@ -39,7 +39,8 @@ pub use superblock_verifier::{
     RememberedAudit, SUSPENSION_THRESHOLD, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain,
     compute_mean_difficulty, find_stable_tip,
 };
-use superblock_verifier::{Evidence, Missing, PeerIndex, StandingClaim, TipIndex, Verifier};
+use superblock_verifier::{Evidence, PeerIndex, StandingClaim, Verifier};
+use superblock_wire::{Response, datagram::Nonce};
 
 use self::{
     monitors::{MonitorClient, Preparation},
@@ -86,6 +87,8 @@ pub struct SyncMachine {
     /// The timeouts since a suspension was noticed. Until the last, the queued claims are read for the next sync.
     drain_timeout_count: Option<u8>,
     is_finished: bool,
+    /// The time since the creation at which the driver's time was last zero.
+    resumed_at: Duration,
     outcome: Option<SyncOutcome>,
 }
 
@@ -160,6 +163,7 @@ impl SyncMachine {
             random_policy: None,
             drain_timeout_count: None,
             is_finished: false,
+            resumed_at: Duration::ZERO,
             outcome: None,
         }
     }
@@ -186,27 +190,40 @@ impl SyncMachine {
         self.state.verifier.mark_unresolved(PeerIndex(peer));
     }
 
-    /// Handles a `datagram` that arrives after the outcome. Returns whether it has brought a new claim or known tip.
-    pub fn add_late_datagram(&mut self, datagram: &[u8]) -> bool {
-        let count_facts = |state: &SyncState| {
-            state.evidence().claims().iter().map(|claim| 1 + claim.known_tips.len()).sum::<usize>()
-        };
-        let fact_count = count_facts(&self.state);
-        self.state.handle_input(self.state.clock().elapsed(), Input::Datagram(datagram));
-        count_facts(&self.state) > fact_count
+    /// Adds the claim in `datagram`, if that answers a request of the finished sync.
+    pub fn add_late_datagram(&mut self, datagram: &[u8]) {
+        self.route_input(self.state.clock().elapsed(), Input::Datagram(datagram));
     }
 
-    /// Returns whether the present evidence permits the adoption of `tip`, given that the blocks with `extension_hashes`
-    /// extend it by at most k blocks.
-    pub fn permits_adoption(&self, tip: TipIndex, extension_hashes: &[Hash]) -> bool {
+    /// Returns the nonce for which the claims in further queries must be signed, if the list has monitors.
+    pub fn create_query_nonce(&mut self) -> Option<Nonce> {
+        self.state.verifier.create_query_nonce()
+    }
+
+    /// Adds the claim with which the candidate at `peer` has answered a query.
+    pub fn add_query_response(&mut self, peer: usize, response: &Response) {
+        self.state.verifier.add_query_response(PeerIndex(peer), response);
+    }
+
+    /// Returns whether all the evidence so far permits the adoption of the tip with `hash`.
+    pub fn permits_adoption(&self, hash: Hash) -> bool {
         let evidence = self.evidence();
-        match (evidence.check_adoption(tip, self.state.get_unix_time()), evidence.get_tip(tip).proof()) {
-            (Err(Missing::Comparison(rivals)), Some(proof)) => {
-                rivals.iter().all(|rival| extension_hashes.contains(&evidence.get_tip(*rival).block().hash))
-                    && evidence.list_unbeaten_tips(tip, proof).is_empty()
-            }
-            (result, _) => result.is_ok(),
-        }
+        let mut tips = evidence.rank_tips().into_iter();
+        tips.any(|tip| {
+            evidence.get_tip(tip).block().hash == hash
+                && evidence.check_adoption(tip, self.state.get_unix_time()).is_ok()
+        })
+    }
+
+    /// Continues a finished sync, whose connections are closed, against the claims that have been added since. `elapsed` is the
+    /// time since its creation. The driver's times start again at zero.
+    pub fn resume(&mut self, elapsed: Duration) {
+        self.state.verifier.timeouts_mut().clock_mut().skip_to(elapsed);
+        self.state.table.remove_idle_connections();
+        while self.poll_action().is_some() {}
+        (self.is_finished, self.resumed_at, self.retry_policy) =
+            (false, self.state.clock().elapsed(), RetryPolicy::default());
+        self.advance(true);
     }
 
     /// Returns what the sync has learned.
@@ -236,7 +253,8 @@ impl SyncMachine {
 
     /// Makes the sync refuse at the driver's time `deadline`, if that is earlier than its option.
     pub fn shorten_deadline(&mut self, deadline: Duration) {
-        self.state.options.deadline = self.state.options.deadline.min(deadline);
+        self.state.options.deadline =
+            self.state.options.deadline.min(self.resumed_at.saturating_add(deadline));
     }
 
     /// Sends what is due, or ends the sync. Unless `has_news`, the last plan still holds.
@@ -363,6 +381,7 @@ impl StateMachine for SyncMachine {
         if self.is_finished {
             return;
         }
+        let now = self.resumed_at.saturating_add(now);
         let (is_timeout, had_answer) = (input == Input::Timeout, self.state.verifier.has_answer());
         let mut has_news = self.route_input(now, input);
         if self.state.clock().is_suspended() {
@@ -406,10 +425,11 @@ impl StateMachine for SyncMachine {
     }
 
     fn poll_timeout(&self) -> Duration {
-        match self.drain_timeout_count {
+        let time = match self.drain_timeout_count {
             Some(_) => self.state.clock().elapsed(),
             None => self.state.clock().wake_time().min(self.state.options.deadline),
-        }
+        };
+        time.saturating_sub(self.resumed_at)
     }
 
     fn poll_outcome(&mut self) -> Option<SyncOutcome> {

@@ -4,16 +4,17 @@ use std::time::Duration;
 
 use superblock_client_core::{
     query::Suspended,
-    sync::{SUSPENSION_THRESHOLD, VerifiedChain},
+    sync::{SUSPENSION_THRESHOLD, SyncOutcome, VerifiedChain},
 };
 use superblock_proof::Proof;
+use tokio::sync::watch;
 
 use super::{
     Call, Client, StateCache, blocking_write::run_write, call_evidence::CallEvidence, queries::Queries,
-    search_results::SearchResults,
+    search_results::SearchResults, sync_run::SyncRun,
 };
 use crate::{
-    ClientError, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
+    ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
     state::{LedgerChanges, State},
 };
 
@@ -27,8 +28,16 @@ pub(super) struct Attempt {
     pub(super) proof: Option<Proof>,
     /// Whether a newer signed list was fetched.
     pub(super) has_new_list: bool,
-    /// Whether a query has brought a claim against the verified tip, which has therefore been discarded.
-    pub(super) has_heavier_claim: bool,
+    /// Set if a later claim has ruled out the verified tip, which has therefore been discarded.
+    pub(super) continuation: Option<Continuation>,
+}
+
+/// A sync that has continued against the claims of its queries. The next attempt starts with its new outcome.
+pub(super) struct Continuation {
+    run: SyncRun,
+    outcome: SyncOutcome,
+    /// A clock reading.
+    decision_time: Duration,
 }
 
 impl Client {
@@ -39,6 +48,8 @@ impl Client {
         evidence: &mut CallEvidence,
         call: Call<'_>,
         deadline: Duration,
+        continuation: Option<Continuation>,
+        interruption: watch::Receiver<bool>,
     ) -> Result<Attempt, ClientError> {
         let clock = &*self.options.environment.clock;
         let start = clock.get_elapsed_time();
@@ -53,7 +64,7 @@ impl Client {
         let mut state = state_cache.state.clone();
         let list = self.select_list(&state);
         let is_suspended = clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD;
-        if is_suspended || start >= deadline {
+        if is_suspended || (start >= deadline && continuation.is_none()) {
             let reason = if is_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
             let report = SyncReport { list_version: list.version, ..SyncReport::new_undecided(reason) };
             return Ok(Attempt {
@@ -61,20 +72,32 @@ impl Client {
                 search_results: SearchResults::default(),
                 proof: None,
                 has_new_list: false,
-                has_heavier_claim: false,
+                continuation: None,
             });
         }
-        let (mut session, outcome) =
-            self.run_sync(&list, &mut state, evidence, deadline, call.silence_limit, &mut progress).await;
-        let decision_time = clock.get_elapsed_time();
+        let is_continuation = continuation.is_some();
+        let Continuation { mut run, outcome, decision_time } = match continuation {
+            Some(continuation) => continuation,
+            None => {
+                let mut run = self.start_sync(list, &state, evidence, deadline);
+                run.session.interruption = Some(interruption.clone());
+                let outcome = self
+                    .run_sync(&mut run, &mut state, evidence, deadline, call.silence_limit, &mut progress)
+                    .await;
+                Continuation { run, outcome, decision_time: clock.get_elapsed_time() }
+            }
+        };
+        run.session.interruption = Some(interruption);
+        let SyncRun { session, list, started_at, .. } = &mut run;
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
         let mut search_results = SearchResults::default();
         let (skips_resends, mut has_resent) = (call.hides_sends || evidence.skips_resends, false);
-        let has_drawn = !evidence.lacks_draw;
-        let mut queries = Queries::new(self, &mut session, &outcome.peers, deadline)
+        let has_drawn = !evidence.lacks_draw();
+        let sync = evidence.sync.as_deref_mut().expect("`start_sync` has created it");
+        let mut queries = Queries::new(self, session, &outcome.peers, deadline)
             .with_memory(&state.peer_memory)
-            .with_evidence(evidence);
+            .with_sync(sync);
         let verified = outcome.result.as_ref().ok();
         let mut send_changes = LedgerChanges::default();
         let checked_sends = self.select_checked_sends(verified, state.chain.as_ref(), &mut send_changes);
@@ -104,30 +127,59 @@ impl Client {
                     has_resent = queries.round_trip_count > round_trip_count;
                 }
             }
-            if has_drawn {
-                queries.update_list(&mut state, &list, outcome.result.is_ok()).await?;
-            }
-            match verified {
-                Some(verified) => queries.fetch_extensions(verified).await,
-                None => Ok(()),
+            match has_drawn {
+                true => queries.update_list(&mut state, list, outcome.result.is_ok()).await,
+                false => Ok(()),
             }
         }
         .await;
-        let (query_duration, query_round_trip_count) = (queries.duration, queries.round_trip_count);
         queries.record_slow_peers(&mut state.peer_memory);
+        let Queries {
+            duration: mut query_duration, round_trip_count: query_round_trip_count, claims, ..
+        } = queries;
         report.list_version = list.version;
-        let has_new_list = state.peer_list != state_cache.state.peer_list;
-        report.record_outcome(&outcome, &session, decision_time.saturating_sub(start));
+        report.record_outcome(&outcome, session, decision_time.saturating_sub(*started_at));
+        report.round_trip_count += query_round_trip_count;
+
+        // The verifier has the last word, on all claims of the call.
+        session.drain_datagrams(|datagram| sync.add_late_datagram(datagram)).await;
+        claims.iter().for_each(|(address, response)| {
+            evidence.add_query_response(&self.network.consensus, address, response)
+        });
+        let is_ruled_out = |evidence: &CallEvidence| {
+            verified
+                .zip(evidence.sync.as_ref())
+                .is_some_and(|(verified, sync)| !sync.permits_adoption(verified.tip().hash))
+        };
+        let mut next_outcome = None;
+        if queried.is_ok() && is_ruled_out(evidence) {
+            let resume_time = clock.get_elapsed_time();
+            evidence.sync.iter_mut().for_each(|sync| sync.resume(resume_time.saturating_sub(run.started_at)));
+            let next = self.run_sync(&mut run, &mut state, evidence, deadline, None, &mut progress).await;
+            query_duration += clock.get_elapsed_time().saturating_sub(resume_time);
+            if next.result.as_ref().ok().map(VerifiedChain::tip) == verified.map(VerifiedChain::tip) {
+                report.peers = next.peers.iter().map(|peer| PeerSummary::new(peer, &run.session)).collect();
+            }
+            report.round_trip_count += next.round_trip_count - outcome.round_trip_count;
+            (report.header_count, report.byte_count) = (next.header_count, run.session.count_bytes());
+            next_outcome = Some(next);
+        }
         if report.result.is_ok() {
             // A delisted peer takes part only for its earlier claim, and is reported only in a refusal.
-            report.peers.retain(|reported| list.peers.iter().any(|peer| peer.key == reported.peer.key));
+            report.peers.retain(|reported| run.list.peers.iter().any(|peer| peer.key == reported.peer.key));
         }
-        report.round_trip_count += query_round_trip_count;
-        session.drain_datagrams(|datagram| evidence.add_late_datagram(datagram)).await;
-
-        let has_heavier_claim = verified
-            .is_some_and(|verified| evidence.has_heavier_claim(&self.network.consensus, verified.proof()))
-            || evidence.has_unbeaten_late_claim();
+        // A call follows one new block. After that it keeps a tip that they extend, or the blocks could outrun its queries.
+        let has_newer_tip = next_outcome
+            .as_ref()
+            .and_then(|next| next.result.as_ref().ok())
+            .is_some_and(|next| !is_continuation && Some(next.tip()) != verified.map(VerifiedChain::tip));
+        let is_interrupted = queried.is_err()
+            || next_outcome.as_ref().is_some_and(|next| next.result == Err(UndecidedReason::Suspended));
+        let (has_heavier_claim, has_new_list) =
+            (has_newer_tip || is_ruled_out(evidence), state.peer_list != state_cache.state.peer_list);
+        let continuation = next_outcome
+            .filter(|_| has_heavier_claim && !is_interrupted)
+            .map(|outcome| Continuation { run, outcome, decision_time: clock.get_elapsed_time() });
         evidence.skips_resends |= has_resent && has_heavier_claim && !has_new_list;
         let verified = verified.filter(|_| !has_heavier_claim);
         if !has_heavier_claim {
@@ -140,7 +192,7 @@ impl Client {
         }
         let is_outdated = || {
             let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
-            queried.is_err() || age > MAXIMUM_RESULT_AGE
+            is_interrupted || age > MAXIMUM_RESULT_AGE
         };
         if let Some(chain) = chain.filter(|_| !is_outdated()) {
             self.erase_extension_notice(&chain.proof);
@@ -156,7 +208,7 @@ impl Client {
             search_results = SearchResults::default();
         }
         let proof = chain.filter(|_| report.result.is_ok()).map(|chain| chain.proof.clone());
-        Ok(Attempt { report, search_results, proof, has_new_list, has_heavier_claim })
+        Ok(Attempt { report, search_results, proof, has_new_list, continuation })
     }
 
     pub(super) fn report_progress(&self, progress: Progress) {

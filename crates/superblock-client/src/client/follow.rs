@@ -3,21 +3,16 @@
 //! Between two syncs the follower polls one peer per interval. A poll starts the next sync, and its
 //! claim stands in that sync. So a false one costs time, bytes or one refusal, and never gives a tip.
 
-use std::{
-    collections::HashMap,
-    ops::Deref,
-    pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::HashMap, ops::Deref, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
 use superblock_chain::BlockReference;
 use superblock_wire::{PeerAddress, PublicKey};
+use tokio::sync::watch;
 
 use super::{
-    Call, Client, Watchlist, call_evidence::wait_for_queued_claims, notices::KnownStableSends,
-    poll::Announcement, search::SearchScope,
+    Call, Client, Watchlist, call_evidence::run_interruptible, notices::KnownStableSends, poll::Announcement,
+    search::SearchScope,
 };
 use crate::{
     ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport,
@@ -215,11 +210,21 @@ impl<'a> Follower<'a> {
 
     async fn wait_for_next_sync(&mut self) {
         let client: &Client = &self.client;
-        let network_change = pin!(client.network_change.notified());
-        let is_polling = AtomicBool::new(false);
-        let poll_peers = async {
+        let sync_event = async {
+            tokio::select! {
+                biased;
+                () = client.sleep_until(self.next_sync_time) => {}
+                () = client.network_change.notified() => {}
+                () = self.watchlist.wait_for_new_payment() => {}
+            }
+        };
+        let poll_peers = async |mut interruption: watch::Receiver<bool>| {
             loop {
-                client.sleep_until(self.next_poll_time).await;
+                tokio::select! {
+                    biased;
+                    _ = interruption.wait_for(|is_set| *is_set) => return None,
+                    () = client.sleep_until(self.next_poll_time) => {}
+                }
                 self.next_poll_time = compute_wake_time(client, self.interval);
                 let peer = self
                     .poll_peers
@@ -228,11 +233,13 @@ impl<'a> Follower<'a> {
                 let environment = client.options.environment.clone();
                 let mut session =
                     Session::new(&client.network.consensus, std::slice::from_ref(peer), environment);
-                is_polling.store(true, Relaxed);
+                session.interruption = Some(interruption.clone());
                 let announcement = client.poll_peer(peer, &mut session).await;
-                is_polling.store(false, Relaxed);
                 self.byte_count += session.count_bytes();
                 let Some(announcement) = announcement else {
+                    if *interruption.borrow() {
+                        return None;
+                    }
                     self.missed_poll_count = self.missed_poll_count.saturating_add(1);
                     if self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT {
                         return None;
@@ -248,21 +255,7 @@ impl<'a> Follower<'a> {
                 }
             }
         };
-        let announcement = tokio::select! {
-            biased;
-            () = async {
-                tokio::select! {
-                    biased;
-                    () = client.sleep_until(self.next_sync_time) => {}
-                    () = network_change => {}
-                    () = self.watchlist.wait_for_new_payment() => {}
-                }
-                if is_polling.load(Relaxed) {
-                    wait_for_queued_claims(async {}).await;
-                }
-            } => None,
-            announcement = poll_peers => announcement,
-        };
+        let (announcement, _) = run_interruptible(sync_event, poll_peers).await;
         // A cancelled call leaves the announcement for the next one.
         self.announcement = announcement.or(self.announcement.take());
         self.next_sync_time = Duration::ZERO;

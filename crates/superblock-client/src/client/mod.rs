@@ -32,6 +32,7 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 pub use watchlist::Watchlist;
 
 use self::{
+    call_evidence::{CallEvidence, run_interruptible},
     notices::{KnownStableSends, OwnNotices},
     search::SearchScope,
     search_results::{ProvenBlock, SearchResults},
@@ -45,7 +46,7 @@ use crate::{
 const MAXIMUM_SUSPENSION_RESTARTS: usize = 2;
 /// A call syncs again with a newer list at most this many times.
 const MAXIMUM_LIST_RESTARTS: usize = 3;
-/// The further syncs of one call for heavier claims that its queries have brought.
+/// A call repeats its queries at most this many times, because their claims have ruled out its tip.
 const MAXIMUM_CLAIM_RESTARTS: usize = 3;
 
 /// Receives the progress of every call. It runs inside the sync, so it must return quickly.
@@ -261,15 +262,27 @@ impl Client {
         state_cache.known_sends.remove_sends(&std::mem::take(&mut self.lock_own_notices().send_ids));
         let (mut restart_count, mut list_restart_count, mut claim_restart_count, mut byte_count) =
             (0, 0, 0, 0);
-        let mut evidence = call_evidence::CallEvidence::new(call.announcement);
+        let mut evidence = CallEvidence::new(call.announcement);
+        let mut next_continuation = None;
         loop {
-            let network_change = call_evidence::wait_for_queued_claims(self.network_change.notified());
-            let attempt::Attempt { mut report, search_results, proof, has_new_list, has_heavier_claim } = tokio::select! {
-                biased;
-                () = network_change => continue,
-                result = self.run_attempt(&mut state_cache, &mut evidence, call, deadline) => result?,
+            let run_attempt = async |interruption| {
+                self.run_attempt(
+                    &mut state_cache,
+                    &mut evidence,
+                    call,
+                    deadline,
+                    next_continuation.take(),
+                    interruption,
+                )
+                .await
             };
+            let (result, has_network_change) =
+                run_interruptible(self.network_change.notified(), run_attempt).await;
+            let attempt::Attempt { mut report, search_results, proof, has_new_list, continuation } = result?;
             byte_count += report.byte_count;
+            if report.result == Err(UndecidedReason::Suspended) && has_network_change {
+                continue;
+            }
             if report.result == Err(UndecidedReason::Suspended) && restart_count < MAXIMUM_SUSPENSION_RESTARTS
             {
                 restart_count += 1;
@@ -281,12 +294,14 @@ impl Client {
             }
             // An attempt with no time would replace the refusal and its `stalled_peers`.
             let can_restart = list_restart_count < MAXIMUM_LIST_RESTARTS && self.get_time() < deadline;
-            if report.result.is_err() && (has_new_list || evidence.lacks_draw) && can_restart {
+            if report.result.is_err() && (has_new_list || evidence.lacks_draw()) && can_restart {
                 list_restart_count += 1;
                 continue;
             }
-            if has_heavier_claim && claim_restart_count < MAXIMUM_CLAIM_RESTARTS && self.get_time() < deadline
-            {
+            if continuation.is_some() && claim_restart_count < MAXIMUM_CLAIM_RESTARTS {
+                // The next attempt reports all bytes of its session.
+                byte_count -= report.byte_count;
+                next_continuation = continuation;
                 claim_restart_count += 1;
                 continue;
             }

@@ -264,12 +264,11 @@ impl QueryHandler for OfferRun<'_> {
 impl Queries<'_> {
     /// Offers to the session's peers in the order of their draw.
     pub(super) async fn run_offer(&mut self, offer: &mut Offer) -> Result<(), Suspended> {
-        let (options, list_length) = (&self.client.options.sync, self.session.list_candidates().len());
-        let group_size = options.peer_count.max(1).min(list_length);
+        let (options, mut peers) = (&self.client.options.sync, self.list_queryable_peers());
+        let group_size = options.peer_count.max(1).min(peers.len());
         let unreliable_peers =
             if offer.awaits_every_peer { BTreeSet::new() } else { self.unreliable_peers.clone() };
-        let mut peers: Vec<_> =
-            (0..list_length).filter(|peer| !offer.delisted_peers.contains(peer)).collect();
+        peers.retain(|peer| !offer.delisted_peers.contains(peer));
         peers.sort_by_key(|peer| unreliable_peers.contains(peer));
         peers.truncate(MAXIMUM_GROUP_COUNT * group_size);
         peers.retain(|peer| !offer.list_unanswered(*peer).is_empty());

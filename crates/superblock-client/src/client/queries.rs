@@ -1,26 +1,23 @@
 //! What the client asks the peers of a sync after the decision.
 
-use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-use superblock_chain::{Consensus, Hash};
+use superblock_chain::Hash;
 use superblock_client_core::{
     Allowance,
     peers::PeerMemory,
     query::{Exchanges, Query, QueryHandler, QueryLimits, QueryMachine, SimpleHandler, Step, Suspended},
     sync::{
-        Endpoint, Input, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, Transport, VerifiedChain,
+        Endpoint, Input, PeerOutcome, PeerReport, StoredChain, StoredTipRelation, SyncMachine, Transport,
+        VerifiedChain,
     },
 };
-use superblock_proof::{Proof, ProofWalk};
+use superblock_proof::Proof;
 use superblock_wire::{
-    Claim, Request, Response, decode,
-    message::{MAXIMUM_CLAIM_BYTES, SEGMENT_HEADER_LIMIT},
+    Claim, PeerAddress, Request, Response, datagram::Nonce, decode, message::MAXIMUM_SIGNED_CLAIM_BYTES,
 };
 
-use super::{
-    Client,
-    call_evidence::{CallEvidence, ClaimLog},
-};
+use super::Client;
 use crate::{Reorg, environment::draw_seed, io::Session};
 
 /// Allows a reconnect on a slow link.
@@ -31,8 +28,6 @@ pub(super) const SHORT_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const PROXY_ALLOWANCE: Duration = Duration::from_secs(20);
 /// Covers an opening of two blocks with interlinks of 129 entries.
 pub(super) const MAXIMUM_RESPONSE_BYTES: usize = 16 * 1024;
-/// The most peers that are asked, one after another, for the headers above the verified tip.
-const EXTENSION_PEER_COUNT: usize = 3;
 
 pub(super) struct Queries<'a> {
     pub(super) client: &'a Client,
@@ -48,10 +43,12 @@ pub(super) struct Queries<'a> {
     /// The peers that delayed a request about payments in this call.
     pub(super) slow_peers: BTreeSet<usize>,
     pub(super) allowance: Allowance,
-    /// Receives the claims with which the peers answer, for a restart of the call.
-    evidence: Option<&'a mut CallEvidence>,
-    /// Replaces `evidence` while a sync has that.
-    claim_log: Option<&'a ClaimLog>,
+    /// The responses with a claim, each with its sender. The caller passes them on to the call's evidence.
+    pub(super) claims: Vec<(PeerAddress, Response)>,
+    /// If it is set, the claims must be signed for it.
+    pub(super) claim_nonce: Option<Nonce>,
+    /// The finished sync, whose datagrams can still be answered.
+    sync: Option<&'a mut SyncMachine>,
 }
 
 impl<'a> Queries<'a> {
@@ -71,17 +68,22 @@ impl<'a> Queries<'a> {
             unreliable_peers: BTreeSet::new(),
             slow_peers: BTreeSet::new(),
             allowance: Allowance::Queries,
-            evidence: None,
-            claim_log: None,
+            claims: Vec::new(),
+            claim_nonce: None,
+            sync: None,
         }
     }
 
-    pub(super) fn with_evidence(self, evidence: &'a mut CallEvidence) -> Self {
-        Self { evidence: Some(evidence), ..self }
+    pub(super) fn with_sync(self, sync: &'a mut SyncMachine) -> Self {
+        Self { claim_nonce: sync.create_query_nonce(), sync: Some(sync), ..self }
     }
 
-    pub(super) fn with_claim_log(self, claim_log: &'a ClaimLog) -> Self {
-        Self { claim_log: Some(claim_log), ..self }
+    /// Returns the candidates that may get a query. With monitors, those are the ones that the sync has asked.
+    pub(super) fn list_queryable_peers(&self) -> Vec<usize> {
+        match self.session.has_monitors() {
+            true => self.peers.iter().map(|report| report.peer).collect(),
+            false => (0..self.session.build_candidate_list().peers.len()).collect(),
+        }
     }
 
     pub(super) fn with_memory(self, state_cache: &PeerMemory) -> Self {
@@ -158,63 +160,25 @@ impl<'a> Queries<'a> {
             self.allowance,
             draw_seed(),
         );
-        let (addresses, consensus) = (self.session.list_addresses(), &self.client.network.consensus);
-        let on_input = |input: &Input<'_>| {
-            if let (Input::Datagram(datagram), Some(evidence)) = (input, &mut self.evidence) {
-                evidence.add_late_datagram(datagram);
-            }
-            if let Input::Message(connection, message) = input
-                && message.len() <= 2 * MAXIMUM_CLAIM_BYTES
-                && let Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. }) = decode(message)
-                && !self.peers.iter().any(|report| {
-                    report.peer == connection.endpoint.peer && report.outcome == PeerOutcome::WrongReply
-                })
-            {
-                let address = &addresses[connection.endpoint.peer];
-                if let Some(evidence) = &mut self.evidence {
-                    evidence.add_claim(consensus, address, &claim);
-                } else if let Some(claim_log) = self.claim_log {
-                    claim_log.lock_claims().push((address.clone(), claim));
+        let (addresses, exchanges) =
+            (self.session.list_addresses(), exchanges.with_claim_nonce(self.claim_nonce));
+        let on_input = |input: &Input<'_>| match (input, &mut self.sync) {
+            (Input::Datagram(datagram), Some(sync)) => sync.add_late_datagram(datagram),
+            (Input::Message(connection, message), _) if message.len() <= MAXIMUM_SIGNED_CLAIM_BYTES => {
+                if let Ok(
+                    response @ (Response::Claim(_)
+                    | Response::UnknownTip { .. }
+                    | Response::SignedClaim { .. }),
+                ) = decode(message)
+                {
+                    self.claims.push((addresses[connection.endpoint.peer].clone(), response));
                 }
             }
+            _ => {}
         };
         self.round_trip_count +=
             self.session.run_machine(QueryMachine::new(exchanges, handler), on_input).await?;
         self.duration += options.environment.clock.get_elapsed_time().saturating_sub(start);
-        Ok(())
-    }
-
-    /// Adds to the evidence the blocks that extend `verified`, if its heavier claims need that. A claim alone does not show
-    /// whether its tip is an extension or a fork of the last blocks.
-    pub(super) async fn fetch_extensions(&mut self, verified: &VerifiedChain) -> Result<(), Suspended> {
-        let (consensus, proof) = (&self.client.network.consensus, verified.proof());
-        let is_needed = |evidence: &&CallEvidence| evidence.needs_extension_headers(consensus, proof);
-        let Some(evidence) = self.evidence.as_deref().filter(is_needed) else { return Ok(()) };
-        self.allowance = Allowance::Queries;
-        let request = Request::Proof {
-            after_height: verified.tip().height.saturating_sub(1),
-            before_height: u64::MAX,
-            header_limit: (consensus.suffix_length() + 1).min(SEGMENT_HEADER_LIMIT as u64) as u16,
-        };
-        let mut queries = self.address_answering_peers(verified, Some(&request));
-        queries.sort_by_key(|query| {
-            Reverse(evidence.find_query_work(self.session.get_address(query.endpoint).key))
-        });
-        for query in queries.into_iter().take(EXTENSION_PEER_COUNT) {
-            let mut hashes = None;
-            let on_response = |_, claim: &Claim, response| {
-                hashes = list_extension_hashes(consensus, proof, claim, response);
-                Step::FinishAll
-            };
-            // The headers are those of the peer's current tip, so they also cover the claim that this query brings.
-            let queries = vec![Query { tip: None, ..query }];
-            self.run_queries(queries, SHORT_QUERY_TIMEOUT, MAXIMUM_RESPONSE_BYTES, on_response).await?;
-            let evidence = self.evidence.as_deref_mut().expect("the queries keep their evidence");
-            evidence.extension_hashes.extend(hashes.unwrap_or_default());
-            if !evidence.needs_extension_headers(consensus, proof) {
-                break;
-            }
-        }
         Ok(())
     }
 
@@ -251,20 +215,4 @@ impl<'a> Queries<'a> {
         let common_block = proof.find_common_header(previous).to_reference();
         Ok((!is_extended).then_some(Reorg { orphaned_tip: previous_tip, common_block }))
     }
-}
-
-/// Returns the hashes above the tip of `proof`, if `response` links the tip of `claim` to it within k blocks.
-fn list_extension_hashes(
-    consensus: &Consensus,
-    proof: &Proof,
-    claim: &Claim,
-    response: Response,
-) -> Option<Vec<Hash>> {
-    let Response::Segment { segment, .. } = response else { return None };
-    let mut walk = ProofWalk::new(consensus, claim.tip.compute_hash());
-    walk.accept_headers(consensus, 0, &segment.decode(consensus).ok()?).ok()?;
-    let depth = walk.headers().iter().position(|header| header.hash == proof.tip().hash)?;
-    let is_contiguous = proof.tip().header.height + depth as u64 == claim.tip.header.height;
-    (is_contiguous && depth as u64 <= consensus.suffix_length())
-        .then(|| walk.headers()[..depth].iter().map(|header| header.hash).collect())
 }

@@ -4,21 +4,21 @@ use std::time::Duration;
 
 use superblock_client_core::{
     Allowance, Traffic,
-    sync::{Action, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
+    sync::{Action, Candidate, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
 };
 use superblock_wire::{
-    PeerList,
+    PeerAddress, PeerList,
     datagram::{DatagramReply, DatagramRequest, Tag},
 };
 use tokio::sync::watch;
 
 use super::{
     Client,
-    call_evidence::{CallEvidence, ClaimLog, RecordingMachine},
+    call_evidence::CallEvidence,
     progress::{ListFallback, ProgressMachine},
     queries::{QUERY_TIMEOUT, Queries},
 };
-use crate::{Progress, io::Session, state::State};
+use crate::{Progress, UndecidedReason, io::Session, state::State};
 
 /// The peers that get a datagram while UDP is believed to be blocked.
 const UDP_PROBE_COUNT: usize = 2;
@@ -47,25 +47,34 @@ pub(super) enum NetworkHint {
     Overloaded { end_time: Duration },
 }
 
+/// A sync with its sockets. Its machine is in the call's evidence.
+pub(super) struct SyncRun {
+    pub(super) session: Session,
+    pub(super) list: PeerList,
+    /// The addresses of its peers, in draw order.
+    drawn: Vec<PeerAddress>,
+    candidates: Vec<Candidate>,
+    /// A clock reading.
+    pub(super) started_at: Duration,
+}
+
 impl Client {
     pub(super) fn replace_network_hint(&self, hint: NetworkHint) -> NetworkHint {
         std::mem::replace(&mut self.network_hint.lock().expect("no holder of the lock can panic"), hint)
     }
 
-    /// Syncs with the peers of `list` until the clock reading `deadline`, and updates all of `state` but
-    /// its chain. The session serves the queries that follow.
-    pub(super) async fn run_sync(
+    /// Creates a sync with the nodes of `list` that ends at the clock reading `deadline`.
+    pub(super) fn start_sync(
         &self,
-        peer_list @ PeerList { peers: list, version, roles }: &PeerList,
-        state: &mut State,
+        list: PeerList,
+        state: &State,
         evidence: &mut CallEvidence,
         deadline: Duration,
-        silence_limit: Option<Duration>,
-        progress: &mut Progress,
-    ) -> (Session, SyncOutcome) {
+    ) -> SyncRun {
         let environment = &self.options.environment;
         let unix_time = environment.clock.get_unix_time();
-        let (drawn, additional_peer_count) = evidence.draw_peers(peer_list);
+        let ((drawn, inheritance), roles) = (evidence.draw_peers(&list), &list.roles);
+        let additional_peer_count = evidence.additional_peer_count;
         let mut session =
             Session::new(&self.network.consensus, &drawn, environment.clone()).with_roles(roles);
         session.budget = evidence.budget.clone();
@@ -92,68 +101,84 @@ impl Client {
             options.defers_datagrams = true;
             send_udp_probes(&mut session, candidates.len());
         }
+        let mut machine = session.create_sync(options, candidate_list, state.chain.clone());
+        inheritance.apply_to(&mut machine, &list);
+        evidence.sync = Some(Box::new(machine));
+        SyncRun { session, list, drawn, candidates, started_at: self.get_time() }
+    }
 
+    /// Runs the sync in `evidence` until it has an outcome, and updates all of `state` but its chain.
+    pub(super) async fn run_sync(
+        &self,
+        SyncRun { session, list: PeerList { peers: list, version, .. }, drawn, candidates, .. }: &mut SyncRun,
+        state: &mut State,
+        evidence: &mut CallEvidence,
+        deadline: Duration,
+        silence_limit: Option<Duration>,
+        progress: &mut Progress,
+    ) -> SyncOutcome {
+        let (timeout, unix_time) = (deadline.saturating_sub(self.get_time()), self.get_unix_time());
         let list_fallback = ListFallback {
-            time: options.deadline - QUERY_TIMEOUT.min(options.deadline / 4),
+            time: timeout - QUERY_TIMEOUT.min(timeout / 4),
             list_version: *version,
             has_other_peers: *version > 0 && self.network.peers.iter().any(|peer| !list.contains(peer)),
         };
         let (list_delay, (answers, answer_receiver)) =
-            (options.claim_timeout.min(options.deadline / 2), watch::channel(Vec::new()));
-        let mut machine = session.create_sync(options, candidate_list, state.chain.clone());
-        evidence.prepare_sync(&mut machine, peer_list);
+            (self.options.sync.claim_timeout.min(timeout / 2), watch::channel(Vec::new()));
+        let machine = evidence.sync.as_deref_mut().expect("`start_sync` has created it");
         let mut has_reply = false;
         let on_input = |input: &Input<'_>| {
             has_reply = has_reply
                 || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
         };
-        let mut list_session = session.create_sibling(&drawn);
-        let claim_log = ClaimLog::default();
-        let mut list_queries =
-            Queries::new(self, &mut list_session, &[], deadline).with_claim_log(&claim_log);
-        let inner = ProgressMachine {
+        let mut list_session = session.create_sibling(drawn);
+        let mut list_queries = Queries::new(self, &mut list_session, &[], deadline);
+        list_queries.claim_nonce = machine.create_query_nonce();
+        let monitor = session.create_monitor();
+        let progress_machine = ProgressMachine {
             client: self,
-            machine: &mut machine,
+            machine,
             progress,
-            monitor: session.create_monitor(),
+            monitor,
             list_fallback,
             silence_limit,
             answers,
         };
-        let recording_machine = RecordingMachine { inner, evidence, claim_log: &claim_log };
         let outcome = tokio::select! {
             biased;
             // This comes first, so that the sync sees its bytes in the same poll.
             never = list_queries.watch_list_versions(state, answer_receiver, list_delay) => match never {},
             never = session.probe_portal() => match never {},
-            outcome = session.run_machine(recording_machine, on_input) => outcome,
+            outcome = session.run_machine(progress_machine, on_input) => outcome,
         };
         let newer_sources = machine.list_newer_sources().to_vec();
-        evidence.finished_sync = Some(Box::new(machine));
+        for (address, response) in &list_queries.claims {
+            evidence.add_query_response(&self.network.consensus, address, response);
+        }
         if !newer_sources.is_empty() {
-            (evidence.has_requested_list, evidence.lacks_draw) = (true, true);
-            // The next sync notices a suspension too.
-            let _ = Queries::new(self, &mut session, &[], deadline)
-                .fetch_attested_list(state, &newer_sources)
-                .await;
-            return (session, outcome);
+            evidence.has_requested_list = true;
+            // These nodes are not drawn, so their claims are no answers. The next sync notices a suspension too.
+            let _ =
+                Queries::new(self, session, &[], deadline).fetch_attested_list(state, &newer_sources).await;
+            return outcome;
         }
 
-        if let Some(delay) = outcome.retry_after.filter(|_| outcome.suggests_overload) {
-            let end_time = environment.clock.get_elapsed_time() + delay + RETRY_TOLERANCE;
-            self.replace_network_hint(NetworkHint::Overloaded { end_time });
+        let is_interrupted = outcome.result == Err(UndecidedReason::Suspended);
+        if let Some(delay) = outcome.retry_after.filter(|_| outcome.suggests_overload && !is_interrupted) {
+            self.replace_network_hint(NetworkHint::Overloaded {
+                end_time: self.get_time() + delay + RETRY_TOLERANCE,
+            });
         }
         // Without this, each retry would draw the whole list again, and with it the peer that blocks the sync.
-        let has_proof =
-            matches!(outcome.result, Ok(_) | Err(crate::UndecidedReason::SilentHigherClaim { .. }));
+        let has_proof = matches!(outcome.result, Ok(_) | Err(UndecidedReason::SilentHigherClaim { .. }));
         if has_reply || (session.has_sent_datagram() && has_proof) {
-            state.is_udp_blocked = !has_reply;
+            state.is_udp_blocked = !has_reply && !outcome.has_datagram_answer;
         }
-        state.peer_memory.record_outcome(&candidates, &outcome, unix_time);
+        state.peer_memory.record_outcome(candidates, &outcome, unix_time);
         state
             .peer_memory
             .prune_records(|key| list.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
-        (session, outcome)
+        outcome
     }
 
     fn build_sync_options(&self, deadline: Duration) -> SyncOptions {

@@ -21,6 +21,7 @@ use std::{
     collections::{BTreeSet, VecDeque},
     io,
     net::SocketAddr,
+    pin::pin,
     time::Duration,
 };
 
@@ -28,6 +29,7 @@ pub use datagram::{DatagramSocket, UdpSockets};
 pub use diagnosis::NetworkFailure;
 pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
+use futures_util::FutureExt;
 use superblock_chain::Consensus;
 use superblock_client_core::{
     TrafficBudget,
@@ -90,6 +92,8 @@ pub struct Session {
     proxy_password: Option<u128>,
     /// A call with several sessions gives all of them its own.
     pub(crate) budget: TrafficBudget,
+    /// Once it is true, each machine gets an [`Input::Interruption`].
+    pub(crate) interruption: Option<watch::Receiver<bool>>,
 }
 
 impl Session {
@@ -117,6 +121,7 @@ impl Session {
             contact_log: watch::Sender::default(),
             proxy_password: None,
             budget: TrafficBudget::default(),
+            interruption: None,
         }
     }
 
@@ -125,6 +130,10 @@ impl Session {
         self.role_counts =
             [&roles.monitors, &roles.entries].map(|addresses| self.directory.add_role(addresses));
         self
+    }
+
+    pub(crate) fn has_monitors(&self) -> bool {
+        self.role_counts[0] > 0
     }
 
     /// Returns [`Self::list_candidates`] by role.
@@ -172,6 +181,7 @@ impl Session {
         let mut sibling = Self {
             stream_counter: self.stream_counter.clone(),
             budget: self.budget.clone(),
+            interruption: self.interruption.clone(),
             ..Self::new(&self.consensus, peers, self.environment.clone())
         };
         sibling.directory.reuse_lookups(&self.directory);
@@ -228,6 +238,7 @@ impl Session {
     ) -> M::Outcome {
         let (start, mut now) = (self.environment.clock.get_elapsed_time(), Duration::ZERO);
         self.reported_byte_count = self.stream_counter.received_byte_count();
+        let mut interruption = pin!(wait_for_interruption(self.interruption.clone()).fuse());
         loop {
             while let Some(action) = machine.poll_action() {
                 self.perform_action(action);
@@ -241,7 +252,11 @@ impl Session {
                 return outcome;
             }
             let timeout = machine.poll_timeout().saturating_sub(now);
-            let event = self.read_event(timeout, |connection| machine.get_read_limit(connection)).await;
+            let event = tokio::select! {
+                biased;
+                () = &mut interruption => Event::Other(Input::Interruption),
+                event = self.read_event(timeout, |connection| machine.get_read_limit(connection)) => event,
+            };
             let bytes;
             let input = match event {
                 Event::Datagram(datagram) => {
@@ -431,6 +446,15 @@ impl Session {
         }
         actions.into_iter().for_each(|action| self.perform_action(action));
     }
+}
+
+async fn wait_for_interruption(interruption: Option<watch::Receiver<bool>>) {
+    if let Some(mut interruption) = interruption
+        && interruption.wait_for(|is_set| *is_set).await.is_ok()
+    {
+        return;
+    }
+    std::future::pending().await
 }
 
 fn classify_error(error: &TransportError) -> ConnectionFailure {

@@ -126,8 +126,8 @@ impl Session {
         }
     }
 
-    /// Passes the queued datagrams to `on_datagram`, and closes the sockets.
-    pub(crate) async fn drain_datagrams(mut self, mut on_datagram: impl FnMut(&[u8])) {
+    /// Passes the queued datagrams to `on_datagram`.
+    pub(crate) async fn drain_datagrams(&mut self, mut on_datagram: impl FnMut(&[u8])) {
         let Some(socket) = &mut self.datagram_socket else { return };
         yield_now().await;
         for _ in 0..DATAGRAM_LIMIT {

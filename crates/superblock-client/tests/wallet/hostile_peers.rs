@@ -318,7 +318,12 @@ async fn confirm_with_rising_claims(
         }
         Some(reply)
     });
-    network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync
+    let report = network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync;
+    assert!(
+        network.count_requests(|request| matches!(request, Request::Inclusion { .. })) <= 8,
+        "the call has repeated its queries"
+    );
+    report
 }
 
 #[tokio::test(start_paused = true)]
@@ -334,20 +339,23 @@ async fn peer_that_gains_over_k_blocks_in_each_query_causes_an_audit_and_no_refu
     }
 }
 
-/// The fork's claim names only blocks below the fork point, so it looks like an extension of the verified tip.
+/// Each fork's claim names only blocks below the fork point, so it looks like an extension of the verified tip.
 #[tokio::test(start_paused = true)]
-async fn heavier_fork_in_a_query_after_the_second_sync_stands() {
-    // The claim of `lighter_fork` needs an audit, and so causes the second sync.
-    let ancestor = build_main_prover(TIP_HEIGHT - 20);
-    let lighter_fork = build_prover(build_branch("lighter", TIP_HEIGHT - 40, TIP_HEIGHT - 15));
-    let fork = build_prover(build_branch("fork", TIP_HEIGHT - 1, TIP_HEIGHT + 3));
-    let fetch_height =
-        async |provers| confirm_with_rising_claims(provers, true, None).await.result.unwrap().tip.height;
-    // Control: the same claim restarts the first sync.
-    assert_eq!(fetch_height(vec![lighter_fork.clone(), fork.clone()]).await, TIP_HEIGHT + 3);
-    let height = fetch_height(vec![ancestor, lighter_fork, fork]).await;
-    assert_ne!(height, TIP_HEIGHT, "T30: the call returned a tip that a claim in its queries had orphaned");
-    assert_eq!(height, TIP_HEIGHT + 3);
+async fn heavier_fork_in_each_of_two_rounds_of_queries_stands() {
+    let network = TestNetwork::new(8);
+    network.disable_relays();
+    let [first_fork, second_fork] = [("first", 3), ("second", 5)]
+        .map(|(name, count)| build_prover(build_branch(name, TIP_HEIGHT - 1, TIP_HEIGHT + count)));
+    let (peer, expected_tip) = (Arc::downgrade(&network.peers[0]), second_fork.tip());
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 20));
+    // The peer changes its chain after its claim, and again once it has served the first fork.
+    network.peers[0].set_datagram_filter(move |request, reply| {
+        let is_claim = matches!(request, superblock_wire::datagram::DatagramRequest::Claim { .. });
+        peer.upgrade()?.set_prover(if is_claim { &first_fork } else { &second_fork });
+        Some(reply)
+    });
+    let report = network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync;
+    assert_eq!(report.result.map(|verified| verified.tip), Ok(expected_tip));
 }
 
 #[tokio::test(start_paused = true)]
@@ -404,7 +412,6 @@ async fn peer_that_downloads_a_beaten_known_tip_does_not_restart_the_call() {
     )
     .await;
     assert!(report.result.is_ok(), "{:?}", report.result);
-    assert_eq!(report.peers.iter().filter_map(|peer| peer.tip).map(|tip| tip.height).min(), Some(250));
 }
 
 #[tokio::test(start_paused = true)]

@@ -301,3 +301,54 @@ async fn phone_whose_datagrams_are_dropped_is_attested_over_noise() {
         assert_eq!(report.excluded_peers.len(), 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_stalls_only_after_a_query_is_reported_to_the_monitors() {
+    let network = create_network(8);
+    network.disable_relays();
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 1));
+    let peer = Arc::downgrade(&network.peers[0]);
+    network.peers[0].set_datagram_filter(move |request, reply| {
+        if matches!(request, DatagramRequest::Claim { .. }) {
+            start_stallers(&[peer.upgrade()?]);
+        }
+        Some(reply)
+    });
+    let report = network.open_client().confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync;
+    assert_refusal(&report, "silent_higher_claim");
+    let address = &network.network_file.peers[0];
+    for monitor in network.get_monitors() {
+        let complaint = monitor.complaints.lock().unwrap().pop().unwrap();
+        let verified =
+            complaint.verify(&monitor.get_genesis_hash(), &address.key, &address.signing_key.unwrap());
+        assert_eq!(verified, Some(network.peers[0].get_claim()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_and_resends_go_only_to_drawn_peers() {
+    let network = create_network(24);
+    mark_peers(&network, 0..3, 0..7);
+    network.peers[7..9]
+        .iter()
+        .for_each(|peer| crate::payment::set_inclusion_reaction(peer, || Reaction::Ignore));
+    let client = network.open_client();
+    let _ = client.send(b"payment", TIMEOUT).await.unwrap();
+    network.peers.iter().for_each(|node| node.requests.lock().unwrap().clear());
+    for _ in 0..10 {
+        network.peers.iter().for_each(|node| node.transactions.lock().unwrap().clear());
+        network.clock.offset_seconds.fetch_add(3600, Ordering::Relaxed);
+        assert_main_tip(
+            &client.confirm(superblock_client::Hash::ZERO, TIMEOUT).await.unwrap().sync,
+            TIP_HEIGHT,
+        );
+    }
+    assert!(network.count_requests(|request| *request == Request::OfferTransaction) > 0);
+    assert!(
+        network.peers[..7].iter().chain(network.get_monitors()).all(|node| node
+            .requests
+            .lock()
+            .unwrap()
+            .is_empty())
+    );
+}

@@ -128,7 +128,7 @@ async fn peer_that_changes_its_chain_after_the_sync_proves_nothing() {
     let network = TestNetwork::new(8);
     network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 500));
     let (peer, other_prover) =
-        (network.peers[0].clone(), build_prover(build_branch("fork", 0, TIP_HEIGHT - 500)));
+        (network.peers[0].clone(), build_prover(build_branch("fork", 0, TIP_HEIGHT / 2)));
     let has_switched = AtomicBool::new(false);
     set_inclusion_reaction(&network.peers[0], move || {
         peer.set_prover(&other_prover);

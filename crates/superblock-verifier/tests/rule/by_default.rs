@@ -8,7 +8,6 @@ mod rounds;
 
 mod ancestor_exemption;
 mod audit;
-mod audited_work;
 mod budget;
 mod claims;
 mod clock;

@@ -113,14 +113,6 @@ fn a_relayed_claim_shows_that_its_peer_has_heard_the_network_only_if_it_is_ready
 }
 
 #[test]
-fn the_audited_work_includes_only_the_known_tips_that_the_winner_reaches() {
-    let (mut driver, winner) = start_sync(1);
-    let known = KnownTip { work: winner.tip().work, ancestor: None };
-    send_known_tips(&mut driver, to_endpoint(1), false, &[HEAVIER_TIP, known]);
-    assert_eq!(driver.evidence().compute_audited_work(driver.find_tip(&winner), PeerIndex(1)), known.work);
-}
-
-#[test]
 fn the_supporter_quorum_overrules_known_tips_and_each_of_their_peers_is_listed_once() {
     let winner = build_honest(TIP_HEIGHT);
     for supporter_count in [11, 12] {

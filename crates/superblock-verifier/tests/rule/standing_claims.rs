@@ -10,7 +10,7 @@ fn an_inherited_claim_draws_its_peer_and_blocks_a_lighter_tip() {
     let peers =
         repeat_peers([(2, Peer::new(&winner)), (1, Peer::without_data(&heavier)), (1, Peer::new(&winner))]);
     let claim = &Driver::new(peers.clone()).evidence().list_standing_claims()[2];
-    assert_eq!((claim.key(), claim.work()), (KEY_PAIRS[2].public_key(), heavier.tip().work));
+    assert_eq!(claim.key(), KEY_PAIRS[2].public_key());
 
     let mut driver = Driver::without_draw(build_policy(), None, peers);
     driver.verifier.inherit_claim(claim);

@@ -15,8 +15,6 @@ pub(super) const FIRST_SAMPLE_COUNT: usize = 4;
 const LOW_SCORE_SAMPLE_COUNT: usize = 64;
 /// The blocks by which an interpolation of work errs, besides a 16th of the distance, if the hash rate swings by a quarter daily.
 const INTERPOLATION_MARGIN: u64 = 128;
-/// The margins that an audit tries, each half of the previous one.
-const MARGIN_STEP_COUNT: u32 = 6;
 
 /// Returns whether `tip` has answered all its samples, and at least those of one screen.
 pub(in crate::sync) fn has_passed_screen(tip: &Tip) -> bool {
@@ -102,27 +100,6 @@ impl Planner<'_> {
         }
         gap.draws.extend(self.find_deeper_draw(leader, proof, requirement));
         Ok(self.request_gap(leader, gap))
-    }
-
-    /// A peer that mines or catches up claims more work in each query, and would restart the call each time. So against
-    /// the later claims of a restarted call, `leader` is audited for up to half of its lead too, as far as that is affordable.
-    /// Returns whether it has been, and otherwise requests the samples.
-    pub(super) fn require_margin(&mut self, leader: TipIndex, proof: &Proof, rival: TipIndex) -> bool {
-        let evidence = self.evidence;
-        let mut claims = evidence.list_claims(rival);
-        if !claims.any(|claim| claim.is_inherited && evidence.list_peer_claims(claim.peer).count() > 1)
-            || evidence.is_settled(leader, rival)
-            || evidence.find_audited_tip(leader, rival) != Some(leader)
-        {
-            return true;
-        }
-        let requirement = &evidence.build_requirement(leader, rival);
-        let lead = self.get_work(leader).saturating_sub(requirement.work);
-        let gap = (1..=MARGIN_STEP_COUNT)
-            .map(|shift| Requirement { work: requirement.work + (lead >> shift), ..*requirement })
-            .find(|raised| evidence.is_affordable(leader, raised))
-            .and_then(|raised| evidence.find_audit_gap(leader, proof, &raised));
-        gap.is_none_or(|gap| self.request_gap(leader, gap))
     }
 
     /// A peer that keeps claiming older tips would cost the fewest samples of an audit for each. So against its third

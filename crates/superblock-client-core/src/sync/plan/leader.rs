@@ -125,7 +125,7 @@ impl<'a> Planner<'a> {
         for requirement in &requirements {
             has_passed &= self.require_audit(leader, proof, requirement, allowance).map_err(Halt::Refuse)?;
         }
-        wait_until(has_passed && lighter.iter().all(|rival| self.require_margin(leader, proof, *rival)))
+        wait_until(has_passed)
     }
 
     /// Requests the last k blocks of `tip`, unless they are known or all its claimants have sent as many

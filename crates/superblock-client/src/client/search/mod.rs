@@ -129,7 +129,7 @@ impl Queries<'_> {
         let quorum = self.client.options.sync.get_query_quorum();
         if !skipped.is_empty() {
             let is_unasked = |peer: &usize| self.peers.iter().all(|report| report.peer != *peer);
-            let unasked = (0..self.session.list_candidates().len()).filter(is_unasked).map(|peer| {
+            let unasked = self.list_queryable_peers().into_iter().filter(is_unasked).map(|peer| {
                 self.create_query(Endpoint { peer, replica: 0 }, Some(verified.tip().hash), None)
             });
             let missing_count = quorum.saturating_sub(queries.len());
