@@ -47,6 +47,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [history-checker](history-checker.md) | Recording and checking a run | |
 | [hostile-nodes](hostile-nodes.md) | Hostile nodes that play well | |
 | [hostile-peers-and-machine-faults](hostile-peers-and-machine-faults.md) | Hostile peers and faults of one machine | |
+| [key-rotation](key-rotation.md) | Rotating the publisher's key, and edits of a list | |
 | [known-faults](known-faults.md) | Faults that similar systems shipped | |
 | [late-claims](late-claims.md) | Lost tips, and the last seconds of a hostile delay | |
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |

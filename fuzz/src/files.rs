@@ -48,13 +48,13 @@ pub(crate) fn create_peer_list() -> PeerList {
     PeerList::new(7, peers.iter().map(|peer| peer.parse().unwrap()).collect())
 }
 
-/// Returns that list unnamed, named, and signed by the publisher's successor.
-pub(crate) fn sign_peer_lists() -> [SignedPeerList; 3] {
+/// Returns that list, signed by the publisher and by its successor.
+pub(crate) fn sign_peer_lists() -> [SignedPeerList; 2] {
     let (genesis_hash, successor) = (CONSENSUS.genesis().hash, KeyPair::from_private_key([99; 32]));
     let named = create_peer_list().sign(genesis_hash, &KEY_PAIR).unwrap();
     let rotations = vec![KeyRotation::sign(&genesis_hash, &KEY_PAIR, &successor.signing_key())];
-    let rotated = create_peer_list().sign_with_rotations(genesis_hash, &successor, rotations, &KEY_PAIR);
-    [named.to_unnamed(), named, rotated.unwrap()]
+    let rotated = create_peer_list().sign_with_rotations(genesis_hash, &successor, rotations);
+    [named, rotated.unwrap()]
 }
 
 /// Only the signed values verify, and a node passes on exactly what the publisher wrote.

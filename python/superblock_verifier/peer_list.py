@@ -1,7 +1,8 @@
 """The section "Signed lists"."""
 
+import hashlib
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from .consensus import InvalidProofError
@@ -9,6 +10,7 @@ from .datagram import check_signature
 from .encoding import encode_varint
 
 MAXIMUM_ROTATION_COUNT = 32
+ROLES_MARKER = b"superblock commitment to roles\0\0"
 
 
 @dataclass(frozen=True)
@@ -17,6 +19,12 @@ class PeerList:
     peers: list[str]
     publisher: bytes
     """The signer. Later lists are verified with this key."""
+    monitors: list[str] = field(default_factory=list)
+    entries: list[str] = field(default_factory=list)
+
+
+def encode_addresses(addresses: list[str]) -> bytes:
+    return encode_varint(len(addresses)) + b"".join(encode_varint(len(text)) + text.encode() for text in addresses)
 
 
 def encode_values(fields: dict[str, Any]) -> bytes:
@@ -24,15 +32,7 @@ def encode_values(fields: dict[str, Any]) -> bytes:
     version, peers = fields["version"], fields["peers"]
     if not peers or not 0 < version < 1 << 63:
         raise InvalidProofError("encoding", f"version {version} and peer count {len(peers)} are out of range")
-    strings = b"".join(encode_varint(len(peer)) + peer.encode() for peer in peers)
-    return encode_varint(version) + encode_varint(len(peers)) + strings
-
-
-def verify_unnamed_list(publisher: bytes, text: str) -> PeerList:
-    """The list can be of any network of `publisher`."""
-    fields = tomllib.loads(text)
-    check_signature(publisher, b"superblock peer list\0" + encode_values(fields), bytes.fromhex(fields["signature"]))
-    return PeerList(fields["version"], fields["peers"], publisher)
+    return encode_varint(version) + encode_addresses(peers)
 
 
 def verify_named_list(genesis_hash: bytes, publisher: bytes, text: str) -> PeerList:
@@ -56,4 +56,9 @@ def verify_named_list(genesis_hash: bytes, publisher: bytes, text: str) -> PeerL
     message = b"superblock named peer list\0" + genesis_hash + encode_values(fields)
     message += bytes.fromhex(fields["signature"]) + signer + b"".join(key + signature for key, signature in rotations)
     check_signature(signer, message, bytes.fromhex(network["signature"]))
-    return PeerList(fields["version"], fields["peers"], signer)
+    monitors, entries = (fields.get("roles", {}).get(name, []) for name in ("monitors", "entries"))
+    commitment = ROLES_MARKER + hashlib.sha256(encode_addresses(monitors) + encode_addresses(entries)).digest()
+    stated = bytes.fromhex(fields["signature"])
+    if stated != commitment and (stated.startswith(ROLES_MARKER) or monitors or entries):
+        raise InvalidProofError("roles", "the monitors and entries differ from the signed ones")
+    return PeerList(fields["version"], fields["peers"], signer, monitors, entries)

@@ -7,25 +7,28 @@ from test_datagrams import GENESIS_HASH, KEY, SIGNING_KEY, VECTORS
 
 from superblock_verifier.consensus import ZERO, InvalidProofError
 from superblock_verifier.datagram import derive_signing_key
-from superblock_verifier.peer_list import PeerList, verify_named_list, verify_unnamed_list
+from superblock_verifier.peer_list import PeerList, verify_named_list
 
 VERSION = 1_800_000_000_000
 PEERS = [f"{KEY.hex()}{SIGNING_KEY.hex()}@127.0.0.1:7400"]
 PUBLISHERS = [derive_signing_key(bytes([key_byte] * 32)) for key_byte in (1, 2, 3)]
 
 
-@pytest.mark.parametrize("name", ["peer_list", "named_peer_list", "rotated_peer_list"])
-def test_every_list_has_an_unnamed_form(name: str) -> None:
-    assert verify_unnamed_list(SIGNING_KEY, VECTORS[name]) == PeerList(VERSION, PEERS, SIGNING_KEY)
-    with pytest.raises(InvalidProofError, match="signature"):
-        verify_unnamed_list(SIGNING_KEY, VECTORS[name].replace(":7400", ":7401"))
+def test_roles_cannot_be_changed_or_removed() -> None:
+    text = VECTORS["peer_list_with_roles"]
+    peer_list = verify_named_list(GENESIS_HASH, SIGNING_KEY, text)
+    addresses = [address.split("@")[1] for address in peer_list.monitors + peer_list.entries]
+    assert addresses == ["127.0.0.4:7400", "127.0.0.5:7400"]
+    for changed_text in [text.replace("127.0.0.4", "127.0.0.6"), re.sub(r"\[roles\].*?\n\n", "", text, flags=re.S)]:
+        with pytest.raises(InvalidProofError, match="differ from the signed"):
+            verify_named_list(GENESIS_HASH, SIGNING_KEY, changed_text)
 
 
 def test_list_verifies_only_for_its_network() -> None:
     text = VECTORS["named_peer_list"]
     assert verify_named_list(GENESIS_HASH, SIGNING_KEY, text) == PeerList(VERSION, PEERS, SIGNING_KEY)
     for genesis_hash, list_text, expected_cause in [
-        (GENESIS_HASH, VECTORS["peer_list"], "does not name"),
+        (GENESIS_HASH, text.split("[network]")[0], "does not name"),
         (ZERO, text, "does not name"),
         (ZERO, text.replace(GENESIS_HASH.hex(), ZERO.hex()), "did not sign"),
     ]:

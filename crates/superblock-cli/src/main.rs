@@ -4,6 +4,7 @@ mod backup_format;
 mod commands;
 mod explanation;
 mod file_copies;
+mod members;
 mod output;
 mod output_files;
 mod payment_text;

@@ -6,9 +6,11 @@ use anyhow::{Context, ensure};
 use superblock_net::{StoredFile, read_bounded_file, read_text_file};
 use superblock_node::AdoptListError;
 use superblock_wire::{
-    KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, SignedPeerList,
+    KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, Roles, SignedPeerList,
     SigningKey, count_peers, parse_keys,
 };
+
+use crate::members::Member;
 
 /// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
 const RECOMMENDED_PEER_COUNT: usize = 24;
@@ -20,7 +22,7 @@ pub fn has_same_endpoint(first: &PeerAddress, second: &PeerAddress) -> bool {
 }
 
 /// Returns the size of `addresses` in words. Logs a warning if wallets need more.
-pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
+fn report_peer_count(addresses: &[PeerAddress]) -> String {
     let (peer_count, address_count) = (count_peers(addresses), addresses.len());
     let text = format!("{peer_count} {}", if peer_count == 1 { "peer" } else { "peers" });
     if (1..RECOMMENDED_PEER_COUNT).contains(&peer_count) {
@@ -29,6 +31,18 @@ pub fn report_peer_count(addresses: &[PeerAddress]) -> String {
         );
     }
     if address_count == peer_count { text } else { format!("{text} at {address_count} addresses") }
+}
+
+/// Like [`report_peer_count`], with the monitors and entries if there are any.
+pub fn report_members(peers: &[PeerAddress], roles: &Roles) -> String {
+    let mut text = report_peer_count(peers);
+    for (addresses, singular, plural) in
+        [(&roles.monitors, "monitor", "monitors"), (&roles.entries, "entry", "entries")]
+    {
+        let count = count_peers(addresses);
+        text.extend((count > 0).then(|| format!(", {count} {}", if count == 1 { singular } else { plural })));
+    }
+    text
 }
 
 /// Refuses a private key, which has 64 digits like a public key without its signing key. The error omits it.
@@ -45,11 +59,11 @@ fn check_public_keys(
     for PeerAddress { key, host, port, .. } in peers.iter().filter(|peer| peer.signing_key.is_none()) {
         ensure!(
             key.is_well_formed(),
-            "--peer for {host}:{port} has a private key or a mistyped one, expected the output of `superblock key show`"
+            "the node at {host}:{port} has a private key or a mistyped one, expected the output of `superblock key show`"
         );
         ensure!(
             known_keys.contains(key) || nearby_keys.contains(key),
-            "--peer for {host}:{port} has 64 digits, which may be a private key, expected the 128 digits of `superblock key show`. \
+            "the node at {host}:{port} has 64 digits, which may be a private key, expected the 128 digits of `superblock key show`. \
              If it is the first half of those, save it in a file named *.pub in the working directory"
         );
     }
@@ -82,7 +96,7 @@ fn read_nearby_public_key(path: &Path) -> Option<PublicKey> {
 
 /// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key. `key_directories`
 /// are those of the command's arguments.
-pub fn complete_peers(
+fn complete_peers(
     peers: &[PeerAddress],
     known_peers: &[PeerAddress],
     key_directories: &[Option<&Path>],
@@ -93,7 +107,7 @@ pub fn complete_peers(
         let other_key = signing_keys.insert(key, signing_key);
         ensure!(
             other_key.is_none_or(|other| other == signing_key),
-            "--peer has the key {key} with two signing keys"
+            "the file would have the key {key} with two signing keys"
         );
     }
     let mut completed_peers = Vec::new();
@@ -102,16 +116,39 @@ pub fn complete_peers(
             known_peers.iter().filter(|known| known.key == peer.key).find_map(|known| known.signing_key);
         let completed =
             PeerAddress { signing_key: signing_keys.get(&peer.key).copied().or(known_key), ..peer.clone() };
-        ensure!(!completed_peers.contains(&completed), "--peer has {peer} twice");
+        ensure!(!completed_peers.contains(&completed), "the file would have {peer} twice");
         ensure!(
             !completed_peers.iter().any(|other| has_same_endpoint(other, peer)),
-            "--peer has {}:{} with two keys, but a node has only one",
+            "the file would have {}:{} with two keys, but a node has only one",
             peer.host,
             peer.port
         );
         completed_peers.push(completed);
     }
     Ok(completed_peers)
+}
+
+/// Like [`complete_peers`], across all roles.
+pub fn complete_members(
+    members: &[Member],
+    known_members: &[Member],
+    key_directories: &[Option<&Path>],
+) -> anyhow::Result<Vec<Member>> {
+    let [peers, known_peers] = [members, known_members]
+        .map(|members| Vec::from_iter(members.iter().map(|member| member.peer.clone())));
+    let peers = complete_peers(&peers, &known_peers, key_directories)?;
+    Ok(members.iter().zip(peers).map(|(member, peer)| Member { role: member.role, peer }).collect())
+}
+
+/// Returns `list`, the contents of `signed`. If an earlier release has signed it, the roles of `network` still apply.
+pub fn inherit_roles(mut list: PeerList, signed: &SignedPeerList, network: &NetworkFile) -> PeerList {
+    if !signed.has_role_commitment() {
+        list.roles = network.roles.clone();
+        for addresses in [&mut list.roles.monitors, &mut list.roles.entries] {
+            addresses.retain(|address| list.peers.iter().all(|peer| peer.key != address.key));
+        }
+    }
+    list
 }
 
 /// Returns the list in `bytes` and its signer, if a new wallet with `network` accepts it.
@@ -125,7 +162,7 @@ pub fn verify_list(bytes: &[u8], network: &NetworkFile) -> anyhow::Result<(PeerL
         list.version,
         network.minimum_list_version
     );
-    Ok((list, signed.publisher().unwrap_or(publisher)))
+    Ok((inherit_roles(list, &signed, network), signed.publisher().unwrap_or(publisher)))
 }
 
 /// Like [`verify_list`], for the file that `--peer-list` names.

@@ -77,7 +77,7 @@ pub enum Request {
         /// The height of the block k deep in the client's adopted chain.
         stable_height: u64,
     },
-    /// Answered by [`Response::PeerList`] with the unnamed form of the list, which release 0.3.0 reads.
+    /// Answered by an empty [`Response::PeerList`]. A node of release 0.4.0 sends it before [`Self::NamedPeerList`].
     PeerList,
     /// As a first request, hands the connection to the node's peer network.
     JoinPeerNetwork,

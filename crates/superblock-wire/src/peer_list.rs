@@ -1,10 +1,11 @@
 //! The list of peers that a network's publisher signs.
 //!
-//! A *named* list (format 2) is an *unnamed* one (format 1) with a `[network]` table, whose signature covers
-//! the genesis hash and every other value. Release 0.3.0 reads only unnamed lists.
+//! A list (format 3) has a `[network]` table, whose signature covers the genesis hash and every other value, and a commitment
+//! to its `[roles]` table. So release 0.4.0, which rejects that table, verifies the list without it, and every later release
+//! notices if it was removed.
 //!
-//! A list with a `[roles]` table (format 3) has a commitment to that table in place of the unnamed list's signature. So release
-//! 0.4.0, which rejects the table, verifies the list without it, and every later release notices if it was removed.
+//! Earlier releases have stored two other formats. In place of the commitment, both have a signature of the version and
+//! the peers. An *unnamed* list (format 1) has only that, and is never signed, sent or adopted.
 
 use std::collections::BTreeSet;
 
@@ -99,7 +100,7 @@ struct NetworkTable {
 pub struct SignedPeerList {
     version: u64,
     peers: Vec<PeerAddress>,
-    /// The signature of the unnamed list, or the commitment to `roles`.
+    /// The commitment to `roles`, or an earlier release's signature of the unnamed list.
     #[serde(with = "hex")]
     signature: [u8; 64],
     #[serde(default, skip_serializing_if = "Roles::is_empty")]
@@ -140,25 +141,20 @@ impl PeerList {
         Self { version, peers, roles: Roles::default() }
     }
 
-    /// Returns the named list of a publisher whose key has no predecessor.
+    /// Returns the list of a publisher whose key has no predecessor.
     pub fn sign(self, genesis_hash: Hash, key_pair: &KeyPair) -> Result<SignedPeerList, PeerListError> {
-        self.sign_with_rotations(genesis_hash, key_pair, Vec::new(), key_pair)
+        self.sign_with_rotations(genesis_hash, key_pair, Vec::new())
     }
 
-    /// Returns the named list of `key_pair`, to which `rotations` lead. `unnamed_key_pair` signs the
-    /// unnamed form, whose readers cannot follow a rotation.
+    /// Returns the list of `key_pair`, to which `rotations` lead.
     pub fn sign_with_rotations(
         self,
         genesis_hash: Hash,
         key_pair: &KeyPair,
         rotations: Vec<KeyRotation>,
-        unnamed_key_pair: &KeyPair,
     ) -> Result<SignedPeerList, PeerListError> {
         let (Self { version, peers, roles }, publisher) = (self, key_pair.signing_key());
-        let signature = match roles.is_empty() {
-            true => unnamed_key_pair.sign_message(&encode_unnamed_message(version, &peers)),
-            false => compute_commitment(&roles),
-        };
+        let signature = compute_commitment(&roles);
         let mut list = SignedPeerList { version, peers, signature, roles, network: None };
         let table = NetworkTable { genesis_hash, publisher, signature: [0; 64], rotations };
         let signature = key_pair.sign_message(&list.encode_named_message(&table));
@@ -203,11 +199,6 @@ impl SignedPeerList {
     /// Returns the list's file. The signatures cover the values, not their formatting or comments.
     pub fn to_toml(&self) -> Vec<u8> {
         toml::to_string_pretty(self).expect("the version fits TOML's integers").into_bytes()
-    }
-
-    /// Returns the form that release 0.3.0 reads.
-    pub fn to_unnamed(&self) -> Self {
-        Self { network: None, ..self.clone() }
     }
 
     /// Returns the form that release 0.4.0 reads.

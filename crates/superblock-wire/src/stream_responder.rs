@@ -75,7 +75,7 @@ impl StreamResponder {
         let (signing_key, accepts_known_tips) = (self.key_pair.signing_key(), self.accepts_known_tips);
         let (prover, is_ready) = self.get_selection(source);
         match request {
-            Request::PeerList => Ok(vec![Response::PeerList(source.get_peer_list())]),
+            Request::PeerList => Ok(vec![Response::PeerList(None)]),
             Request::NamedPeerList => Ok(vec![Response::PeerList(source.get_named_peer_list())]),
             Request::Relay(request) => Ok(vec![Response::RelayedClaims(source.relay_claims(request))]),
             Request::PeerListWithRoles => Ok(vec![Response::PeerList(source.get_peer_list_with_roles())]),

@@ -45,7 +45,7 @@ pub trait TipSource {
         ProcessId::default()
     }
 
-    /// Returns the version of [`Self::get_peer_list`], or 0.
+    /// Returns the version of the signed list, or 0.
     fn get_list_version(&self) -> u64 {
         0
     }
@@ -57,11 +57,6 @@ pub trait TipSource {
 
     /// Returns the newest signed list of peers without its roles, if it names its network.
     fn get_named_peer_list(&self) -> Option<Vec<u8>> {
-        None
-    }
-
-    /// Returns the newest signed list of peers in its unnamed form.
-    fn get_peer_list(&self) -> Option<Vec<u8>> {
         None
     }
 

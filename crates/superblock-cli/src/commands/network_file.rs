@@ -10,8 +10,9 @@ use superblock_store::StoreView;
 use superblock_wire::{FileError, NetworkFile, PeerAddress, SigningKey, count_peers, parse_keys};
 
 use crate::{
+    members::{Member, RoleArguments, list_members, split_members},
     output::{ExitStatus, Output},
-    peer_addresses::{complete_peers, has_same_endpoint, read_list, report_peer_count},
+    peer_addresses::{complete_members, has_same_endpoint, read_list, report_members},
     publisher_history::PublisherHistory,
 };
 
@@ -21,15 +22,17 @@ use crate::{
     superblock network-file --network history/network.toml --output network.toml \\\n    \
     --peer \"$(superblock key show node.key)@node-a.example:7400\"")]
 pub struct Arguments {
-    /// The network file to start from. Its peers are kept, unless --peer-list is given.
+    /// The network file to start from. Its peers and roles are kept, unless --peer-list is given.
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// Take the peers, the publisher and minimum_list_version from this signed list. Do it before each app release.
+    /// Take the peers, the roles, the publisher and minimum_list_version from this signed list. Do it before each app release.
     #[arg(long, value_name = "FILE")]
     peer_list: Option<PathBuf>,
     /// Add a node, as key@host:port. It replaces the entries with its key or its host and port. Repeat a key for its replicas.
     #[arg(long = "peer", value_name = "PEER")]
     peers: Vec<PeerAddress>,
+    #[command(flatten)]
+    roles: RoleArguments,
     /// Let wallets and nodes accept lists of peers that this key signs, as `superblock key show` prints it.
     #[arg(long, value_name = "KEY", value_parser = parse_publisher)]
     publisher: Option<SigningKey>,
@@ -61,19 +64,23 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         let (list, publisher) = read_list(path, &network)?;
         (network.minimum_list_version, network.peers, network.publisher) =
             (list.version, list.peers, Some(publisher));
+        (network.roles, history.list_signer) = (list.roles, Some(publisher));
     }
     history.record_change(old_publisher, network.publisher);
     let directories =
         [arguments.network.parent(), arguments.output.parent(), arguments.data_directory.as_deref()];
-    let new_peers = complete_peers(&arguments.peers, &network.peers, &directories)?;
-    network.peers.retain(|peer| new_peers.iter().all(|new_peer| new_peer.key != peer.key));
-    for peer in network
-        .peers
-        .extract_if(.., |peer| new_peers.iter().any(|new_peer| has_same_endpoint(new_peer, peer)))
-    {
+    let mut members = list_members(&network.peers, &network.roles);
+    let new_members =
+        complete_members(&arguments.roles.list_members(&arguments.peers), &members, &directories)?;
+    members.retain(|old| new_members.iter().all(|new| (new.role, new.peer.key) != (old.role, old.peer.key)));
+    let is_displaced = |old: &mut Member| {
+        new_members.iter().any(|new| new.peer.key != old.peer.key && has_same_endpoint(&new.peer, &old.peer))
+    };
+    for Member { peer, .. } in members.extract_if(.., is_displaced) {
         tracing::warn!("replaced the key {} at {}:{}", peer.key, peer.host, peer.port);
     }
-    network.peers.extend(new_peers);
+    (network.peers, network.roles) = split_members(&[members, new_members].concat());
+    network.roles.check(&network.peers)?;
     if let Some(directory) = &arguments.data_directory {
         let view = StoreView::open_for_network(directory, &network.consensus)?;
         network.raise_minimum_work(&*view, view.tip_height().saturating_sub(arguments.depth))?;
@@ -81,19 +88,22 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let text = history.format_comments() + &network.to_toml();
     write_atomically(&arguments.output, text.as_bytes(), FileAccess::Public)
         .map_err(|cause| FileError::Write { path: arguments.output.clone(), cause })?;
-    let (path, NetworkFile { peers, minimum_work, minimum_list_version, .. }) = (&arguments.output, &network);
+    let (path, NetworkFile { peers, roles, minimum_work, minimum_list_version, .. }) =
+        (&arguments.output, &network);
     output.print_result(
         &json!({
             "path": path,
             "peer_count": count_peers(peers),
             "address_count": peers.len(),
+            "monitor_count": count_peers(&roles.monitors),
+            "entry_count": count_peers(&roles.entries),
             "minimum_work": minimum_work.to_string(),
             "minimum_list_version": minimum_list_version,
         }),
         format_args!(
             "Wrote {} with {} and minimum work {minimum_work}",
             path.display(),
-            report_peer_count(peers)
+            report_members(peers, roles)
         ),
     )?;
     Ok(ExitStatus::Success)

@@ -87,8 +87,7 @@ fn adopt_peer_list(settings: &Settings, node: &NodeHandle, is_reload: bool) -> a
     let (bytes, store) = (read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?, node.peer_list());
     let canonical_bytes = SignedPeerList::parse(&bytes).ok().map(|list| list.to_toml());
     match store.adopt_list(bytes) {
-        Err(AdoptListError::Stale { .. })
-            if [store.get_whole_bytes(), store.get_bytes()].contains(&canonical_bytes) => {}
+        Err(AdoptListError::Stale { .. }) if store.get_whole_bytes() == canonical_bytes => {}
         Err(AdoptListError::Stale { version, current_version })
             if is_reload && version == current_version =>
         {

@@ -25,6 +25,7 @@ mod node_operations;
 mod node_startup;
 mod peer_list;
 mod peer_list_check;
+mod peer_list_edits;
 mod pool_floods;
 mod released_backups;
 mod released_files;

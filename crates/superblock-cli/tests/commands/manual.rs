@@ -79,6 +79,10 @@ impl Deployment {
             text = text.replace(address, &machine.ports[0].address().to_string());
             text = text.replace(&format!("$KEY_{number}"), &machine.key);
         }
+        assert!(
+            !text.lines().any(|line| line.contains("$KEY") || line.contains("@192.0.2.")),
+            "an address is not replaced: {text}"
+        );
         text
     }
 
@@ -246,10 +250,9 @@ fn replace_keys(deployment: &mut Deployment) -> u64 {
     let version = deployment.publish_list(&[("$KEY_3@192.0.2.3", "$KEY_2@node-b.example")]);
     deployment.expect_peers("app.toml", version, [0, 1]);
 
-    let rotation_flags = "--key-file next.key --previous-key-file publisher.key";
-    assert!(MANUAL.contains(rotation_flags));
-    deployment.run_script(0, "superblock key generate next.key");
-    let version = deployment.publish_list(&[("--key-file publisher.key", rotation_flags)]);
+    let version = deployment.publish_result("superblock peer-list sign --add", &[]);
+    deployment.expect_peers("app.toml", version, [0, 2]);
+    let version = deployment.publish_result("superblock peer-list rotate", &[]);
     deployment.expect_peers("app.toml", version, [0, 2]);
     deployment.run_block(0, "superblock network-file --network network.toml --output network.toml \\");
     deployment.distribute_file("network.toml");

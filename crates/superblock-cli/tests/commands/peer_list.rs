@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Writes `network.toml`, which names `publisher.key`, and returns the public keys of `node.key`.
-fn create_network(workspace: &Workspace) -> String {
+pub fn create_network(workspace: &Workspace) -> String {
     workspace.run_command("generate --blocks 100 --output-directory history", 0);
     let publisher = workspace.run_command("key generate publisher.key", 0).stdout;
     let command = "network-file --network history/network.toml --output network.toml --publisher";
@@ -25,12 +25,12 @@ fn create_network(workspace: &Workspace) -> String {
 }
 
 /// Returns `peers.toml`, verified as a new wallet with `network.toml` does.
-fn read_list(workspace: &Workspace) -> PeerList {
+pub fn read_list(workspace: &Workspace) -> PeerList {
     let network = NetworkFile::load(&workspace.get_path("network.toml")).unwrap();
     parse_list(workspace).verify(&network.genesis_hash(), &network.publisher.unwrap()).unwrap()
 }
 
-fn parse_list(workspace: &Workspace) -> SignedPeerList {
+pub fn parse_list(workspace: &Workspace) -> SignedPeerList {
     SignedPeerList::parse(&fs::read(workspace.get_path("peers.toml")).unwrap()).unwrap()
 }
 
@@ -216,20 +216,18 @@ fn rotations_stay_in_later_lists_and_only_the_last_key_signs() {
     );
     workspace.run_command("key generate second.key", 0);
     let third_key = workspace.run_json("key generate third.key", 0)["signing_key"].clone();
-    let network = NetworkFile::load(&workspace.get_path("network.toml")).unwrap();
-    let (genesis_hash, first_key) = (network.genesis_hash(), network.publisher.unwrap());
-    // The keys, and either the rotation count and whether the first key signs the unnamed form, or the error.
+    // The keys, and either the rotation count or the error.
     for (keys, expected) in [
-        ("publisher.key", Ok((0, true))),
+        ("publisher.key", Ok(0)),
         ("second.key", Err("give it as --previous-key-file")),
         ("publisher.key --previous-key-file publisher.key", Err("hold the same key")),
-        ("second.key --previous-key-file publisher.key", Ok((1, true))),
-        ("second.key --previous-key-file publisher.key", Ok((1, true))),
-        ("second.key", Ok((1, false))),
+        ("second.key --previous-key-file publisher.key", Ok(1)),
+        ("second.key --previous-key-file publisher.key", Ok(1)),
+        ("second.key", Ok(1)),
         ("publisher.key", Err("was retired")),
         ("third.key --previous-key-file publisher.key", Err("give it as --previous-key-file")),
-        ("third.key --previous-key-file second.key", Ok((2, false))),
-        ("third.key --previous-key-file publisher.key", Ok((2, true))),
+        ("third.key --previous-key-file second.key", Ok(2)),
+        ("third.key --previous-key-file publisher.key", Ok(2)),
     ] {
         let command = format!("{command} {keys}");
         if let Err(cause) = expected {
@@ -237,9 +235,7 @@ fn rotations_stay_in_later_lists_and_only_the_last_key_signs() {
             continue;
         }
         assert_eq!(workspace.run_json(&command, 0)["version"], read_list(&workspace).version);
-        let list = parse_list(&workspace);
-        let has_first_key = list.to_unnamed().verify_any_format(&genesis_hash, &first_key).is_ok();
-        assert_eq!(Ok((list.rotations().len(), has_first_key)), expected, "{keys}");
+        assert_eq!(Ok(parse_list(&workspace).rotations().len()), expected, "{keys}");
     }
     workspace.run_command("network-file --network network.toml --output app.toml --peer-list peers.toml", 0);
     assert_eq!(
@@ -397,27 +393,9 @@ fn a_rotation_to_an_older_key_file_needs_the_last_list() {
     let key_file = fs::File::open(workspace.get_path("publisher.key")).unwrap();
     key_file.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
     let rotation = format!("{command} --key-file publisher.key --previous-key-file next.key");
-    workspace.assert_error(&rotation, &["older", "swapped"]);
+    workspace.assert_error(&rotation, &["no list shows", "swapped"]);
     workspace.run_command(&format!("{command} --key-file next.key"), 0);
     workspace.run_command(&rotation, 0);
-}
-
-#[test]
-fn a_rotation_must_start_at_the_signer_of_an_unnamed_list() {
-    let workspace = Workspace::new();
-    let command = edit_publisher(&workspace);
-    let old_command = command.replace("network.toml", "old.toml");
-    let key = workspace.run_command("key show publisher.key", 0).stdout;
-    workspace.run_command(
-        &format!("network-file --network history/network.toml --output old.toml --publisher {key}"),
-        0,
-    );
-    workspace.run_command(&format!("{old_command} --key-file publisher.key"), 0);
-    let list = SignedPeerList::parse(&workspace.read_file("peers.toml")).unwrap();
-    workspace.write_file("peers.toml", list.to_unnamed().to_toml());
-    let swapped_keys = "--key-file publisher.key --previous-key-file next.key";
-    workspace.assert_error(&format!("{command} {swapped_keys}"), &["only a rotation from that key"]);
-    workspace.run_command(&format!("{old_command} --key-file next.key --previous-key-file publisher.key"), 0);
 }
 
 #[test]
@@ -432,7 +410,6 @@ fn a_key_of_64_digits_keeps_its_signing_key_from_the_last_list() {
 }
 
 #[test]
-#[should_panic(expected = "O8: ")]
 fn swapped_key_files_of_equal_age_are_refused_without_any_record_of_the_old_key() {
     let workspace = Workspace::new();
     let command = edit_publisher(&workspace) + " --key-file publisher.key --previous-key-file next.key";
@@ -440,7 +417,7 @@ fn swapped_key_files_of_equal_age_are_refused_without_any_record_of_the_old_key(
         fs::File::open(workspace.get_path(name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
     }
     let output = workspace.build_command(&command).output().unwrap();
-    assert!(!output.status.success(), "O8: a rotation from the new key to the old key was signed");
+    assert!(!output.status.success(), "a rotation from the new key to the old key was signed");
 }
 
 /// Generates `next.key`, and makes it the publisher of `network.toml`.
@@ -474,7 +451,7 @@ fn swapped_key_files_are_refused_without_a_list_when_the_network_file_names_the_
          --key-file publisher.key --previous-key-file next.key"
     );
     let output = workspace.build_command(&command).output().unwrap();
-    assert!(!output.status.success(), "O8: a rotation from the new key to the old key was signed");
+    assert!(!output.status.success(), "a rotation from the new key to the old key was signed");
 }
 
 #[test]
@@ -502,6 +479,7 @@ fn a_network_file_keeps_its_earlier_publishers_until_it_returns_to_one() {
     name_next_publisher(&workspace);
     let first_key = workspace.run_command("key show publisher.key", 0).stdout;
     workspace.run_command(&format!("{rewrite} --publisher {first_key}"), 0);
+    workspace.run_command(&format!("{sign} peers.toml --key-file publisher.key"), 0);
     workspace
         .run_command(&format!("{sign} peers.toml --key-file next.key --previous-key-file publisher.key"), 0);
     for flags in ["--peer-list peers.toml", &peer] {

@@ -97,6 +97,23 @@ fn a_released_directory_restores_with_and_without_a_new_backup() {
     }
 }
 
+/// An unnamed list does not state its signer.
+#[test]
+fn a_list_of_release_0_3_0_is_continued_and_a_rotation_must_start_at_its_signer() {
+    let workspace = &Fixture::copy_release("0.3.0").workspace;
+    let keys = workspace.run_command("key generate next.key", 0).stdout;
+    let text = String::from_utf8(workspace.read_file("network.toml")).unwrap();
+    let old_keys = workspace.run_command("key show publisher.key", 0).stdout;
+    workspace.write_file("edited.toml", text.replace(&old_keys[64..128], &keys[64..128]));
+    let command = format!("peer-list sign --add {}@a.example:1 --output peers.toml", keys.trim());
+    workspace.assert_error(
+        &format!("{command} --network edited.toml --key-file publisher.key --previous-key-file next.key"),
+        &["only a rotation from that key"],
+    );
+    let flags = "--network network.toml --key-file next.key --previous-key-file publisher.key";
+    assert_eq!(workspace.run_json(&format!("{command} {flags}"), 0)["peer_count"], 2);
+}
+
 #[test]
 fn node_that_only_advertises_its_seed_keeps_its_tip_and_is_unready_without_no_replicas() {
     for fixture in VERSIONS.map(Fixture::copy_release) {

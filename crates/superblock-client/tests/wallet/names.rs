@@ -149,8 +149,7 @@ async fn a_send_needs_only_the_peers_whose_names_resolve() {
 
 fn publish_first_three_peers(network: &TestNetwork, publisher: &superblock_wire::KeyPair) {
     let list = superblock_wire::PeerList::new(5, network.network_file.peers[..3].to_vec());
-    let list =
-        list.sign_with_rotations(network.network_file.genesis_hash(), publisher, Vec::new(), publisher);
+    let list = list.sign(network.network_file.genesis_hash(), publisher);
     let bytes = list.unwrap().to_toml();
     network.peers.iter().for_each(|peer| *peer.peer_list.lock().unwrap() = (5, Some(bytes.clone())));
 }

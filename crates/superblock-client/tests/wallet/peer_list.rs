@@ -9,7 +9,7 @@ use std::{
 };
 
 use superblock_client::{Client, ClientOptions, Hash, PeerAddress, SyncReport};
-use superblock_wire::{KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, PeerList, Request, SignedPeerList};
+use superblock_wire::{KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, PeerList, Request};
 
 use crate::support::*;
 
@@ -42,9 +42,7 @@ impl ListedNetwork {
         let rotations =
             keys.windows(2).map(|pair| KeyRotation::sign(&genesis_hash, &pair[0], &pair[1].signing_key()));
         let list = PeerList::new(version, self.addresses[listed].to_vec());
-        list.sign_with_rotations(genesis_hash, keys.last().unwrap(), rotations.collect(), &keys[0])
-            .unwrap()
-            .to_toml()
+        list.sign_with_rotations(genesis_hash, keys.last().unwrap(), rotations.collect()).unwrap().to_toml()
     }
 
     fn delay_lists(&self, servers: Range<usize>, delay: Duration) {
@@ -162,7 +160,7 @@ async fn replayed_unsigned_altered_and_oversized_lists_are_refused() {
     let foreign = PeerList::new(9, listed.addresses[16..24].to_vec());
     let bad_lists = [
         foreign.sign(Hash([1; 32]), &create_key_pair(PUBLISHER_KEY_BYTE)).unwrap().to_toml(),
-        SignedPeerList::parse(&newer).unwrap().to_unnamed().to_toml(),
+        str::from_utf8(&newer).unwrap().split_once("[network]").unwrap().0.into(),
         listed.sign_list(PUBLISHER_KEY_BYTE, 8, 16..24),
         valid_list.clone().into_bytes(),
         listed.sign_list(PUBLISHER_KEY_BYTE, 5, 16..24),

@@ -79,23 +79,15 @@ async fn exchange_list(
     let (store, mut peer_version) = (node.peer_list(), decode_list_version(&response)?);
     let (version, whole_bytes, named_bytes) =
         (store.get_version(), store.get_whole_bytes(), store.get_named_bytes());
-    let (is_whole, is_named) = (whole_bytes.is_some(), named_bytes.is_some());
+    let is_whole = whole_bytes.is_some();
     let named_bytes = named_bytes.filter(|bytes| Some(bytes) != whole_bytes.as_ref());
     if let Some(bytes) = whole_bytes.filter(|_| peer_version < version || is_full_round) {
         peer_version = offer_list(&mut connection, bytes).await?;
     }
     // A node of release 0.4.0 has refused the roles.
     if let Some(bytes) = named_bytes.filter(|_| peer_version < version) {
-        peer_version = offer_list(&mut connection, bytes).await?;
-    }
-    // A node of release 0.3.0 has refused the named list.
-    if let Some(bytes) = store.get_bytes().filter(|_| peer_version < version) {
         offer_list(&mut connection, bytes).await?;
     }
-    if peer_version > version && !is_named {
-        fetch_list(node, &mut connection, Request::PeerList).await?;
-    }
-    // This comes last, because a node of release 0.3.0 closes the connection.
     if (peer_version > version || (is_full_round && !is_whole && peer_version > 0))
         && fetch_list(node, &mut connection, Request::NamedPeerList).await?
     {
@@ -127,7 +119,6 @@ async fn fetch_list(
         decode(&connection.reader.read_message(MAXIMUM_MESSAGE_BYTES).await?)?
     {
         let node = node.clone();
-        // The exchange continues: after a rotation, only the named form may be valid for this node.
         if let Err(error) = run_blocking(move || node.peer_list().adopt_list(bytes)).await {
             tracing::debug!(%error, "refused a peer list");
             return Ok(matches!(error, AdoptListError::Invalid(PeerListError::WrongRoles)));

@@ -56,7 +56,6 @@ struct ServedList {
     /// `None` if the list [lacks its roles](SignedPeerList::lacks_roles) or is unnamed.
     whole_bytes: Option<Vec<u8>>,
     named_bytes: Option<Vec<u8>>,
-    unnamed_bytes: Vec<u8>,
 }
 
 impl ServedList {
@@ -64,7 +63,6 @@ impl ServedList {
         Arc::new(Self {
             whole_bytes: list.publisher().filter(|_| !list.lacks_roles()).map(|_| list.to_toml()),
             named_bytes: list.publisher().map(|_| list.remove_roles().to_toml()),
-            unnamed_bytes: list.remove_roles().to_unnamed().to_toml(),
             list,
             verified,
         })
@@ -104,8 +102,8 @@ impl ActiveList {
 
 /// The list that a node serves. It holds only what the publisher signed.
 ///
-/// A list replaces one with a lower version. A named list also replaces every unnamed one, which may be of
-/// another network, and no unnamed one replaces it. Release 0.4.0 stores a list without its roles, and the whole
+/// A list replaces one with a lower version. Any list replaces an unnamed one, which release 0.3.0 has stored,
+/// which may be of another network, and which is not served. Release 0.4.0 stores a list without its roles, and the whole
 /// list of the same version replaces that.
 #[derive(Default)]
 pub struct PeerListStore {
@@ -187,11 +185,6 @@ impl PeerListStore {
         self.current.load().as_ref().map_or(0, |served| served.list.version())
     }
 
-    /// Returns the list in the unnamed form, which release 0.3.0 reads.
-    pub fn get_bytes(&self) -> Option<Vec<u8>> {
-        self.current.load().as_ref().map(|served| served.unnamed_bytes.clone())
-    }
-
     /// Returns the list with its roles, unless the node has only an earlier release's form of it.
     pub fn get_whole_bytes(&self) -> Option<Vec<u8>> {
         self.current.load().as_ref()?.whole_bytes.clone()
@@ -222,10 +215,7 @@ impl PeerListStore {
         } else if version <= current_version && !is_first_named && !adds_roles {
             return Err(AdoptListError::Stale { version, current_version });
         }
-        let verified = match current_keys.last() {
-            Some(current_key) => list.verify(genesis_hash, current_key)?,
-            None => list.verify_any_format(genesis_hash, publisher)?,
-        };
+        let verified = list.verify(genesis_hash, current_keys.last().unwrap_or(publisher))?;
         let keys = list.list_publishers();
         if let Some(&key) = current_keys.iter().find(|key| !keys.contains(key)) {
             return Err(AdoptListError::MissingRotation {

@@ -134,10 +134,6 @@ impl TipSource for NodeSource {
         self.server.node.peer_list().get_version()
     }
 
-    fn get_peer_list(&self) -> Option<Vec<u8>> {
-        self.server.node.peer_list().get_bytes()
-    }
-
     fn get_peer_list_with_roles(&self) -> Option<Vec<u8>> {
         self.server.node.peer_list().get_whole_bytes()
     }

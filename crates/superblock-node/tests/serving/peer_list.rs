@@ -43,11 +43,11 @@ fn sign_rotated_list(version: u64, successor_byte: u8) -> Vec<u8> {
     let (genesis_hash, [first, successor]) =
         (create_network().genesis_hash(), [1, successor_byte].map(create_key_pair));
     let rotations = vec![KeyRotation::sign(&genesis_hash, &first, &successor.signing_key())];
-    create_list(version).sign_with_rotations(genesis_hash, &successor, rotations, &first).unwrap().to_toml()
+    create_list(version).sign_with_rotations(genesis_hash, &successor, rotations).unwrap().to_toml()
 }
 
 fn remove_network(bytes: &[u8]) -> Vec<u8> {
-    SignedPeerList::parse(bytes).unwrap().to_unnamed().to_toml()
+    str::from_utf8(bytes).unwrap().split_once("[network]").unwrap().0.into()
 }
 
 #[track_caller]
@@ -135,9 +135,8 @@ async fn a_stale_replayed_unsigned_or_oversized_list_is_refused() {
 }
 
 #[tokio::test]
-async fn a_list_of_release_0_3_0_is_served_until_a_named_one_arrives_in_either_direction() {
+async fn a_list_of_release_0_3_0_is_kept_until_a_named_one_arrives_in_either_direction() {
     let released_version = SignedPeerList::parse(RELEASED_LIST).unwrap().version();
-    assert_eq!(remove_network(&sign_list(released_version, 1)), RELEASED_LIST);
     for (version, is_pushed) in [(released_version, true), (released_version, false), (5, false)] {
         let [released_directory, named_directory] = [RELEASED_LIST, &sign_list(version, 1)].map(|bytes| {
             let directory = tempfile::tempdir().unwrap();
@@ -145,17 +144,14 @@ async fn a_list_of_release_0_3_0_is_served_until_a_named_one_arrives_in_either_d
             directory
         });
         let node = start_node(released_directory.path(), None).await;
-        assert_eq!(send_list_request(&node, Request::PeerList).await.1.unwrap(), RELEASED_LIST);
+        assert_eq!(node.handle().peer_list().get_version(), released_version);
         assert_eq!(request_list(&node).await.1, None);
         let origin = start_node(named_directory.path(), is_pushed.then_some(&node)).await;
         if !is_pushed {
             node.handle().replace_seeds(vec![origin.address().clone()]);
         }
         wait_until(async || request_list(&node).await.1 == Some(sign_list(version, 1))).await;
-        assert_eq!(
-            send_list_request(&node, Request::PeerList).await.1,
-            Some(remove_network(&sign_list(version, 1)))
-        );
+        assert_eq!(send_list_request(&node, Request::PeerList).await.1, None);
     }
 }
 
@@ -208,7 +204,8 @@ async fn node_whose_seeds_are_gone_dials_the_listed_peers() {
 async fn a_retired_key_stays_retired_after_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let node = start_node(directory.path(), None).await;
-    for bytes in [remove_network(&sign_list(4, 1)), sign_list(5, 1), sign_rotated_list(6, 2)] {
+    assert_refusal(&node, RELEASED_LIST.to_vec(), PeerListError::Unnamed);
+    for bytes in [sign_list(5, 1), sign_rotated_list(6, 2)] {
         node.handle().peer_list().adopt_list(bytes).unwrap();
     }
     node.shut_down().await.unwrap();

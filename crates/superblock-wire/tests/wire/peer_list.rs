@@ -1,10 +1,12 @@
 use superblock_chain::Hash;
 use superblock_wire::{KeyRotation, PeerAddress, PeerList, PeerListError, SignedPeerList, SigningKey};
 
-use crate::fixture::create_key_pair;
+use crate::fixture::{create_key_pair, get_genesis_hash};
 
 const GENESIS_HASH: Hash = Hash([7; 32]);
 const OTHER_HASH: Hash = Hash([8; 32]);
+const UNNAMED_LIST: &[u8] = include_bytes!("../fixtures/release-0.3.0-peer-list.toml");
+const LIST_WITHOUT_COMMITMENT: &[u8] = include_bytes!("../fixtures/release-0.4.0-peer-list.toml");
 
 fn get_key(key_byte: u8) -> SigningKey {
     create_key_pair(key_byte).signing_key()
@@ -18,14 +20,8 @@ fn sign_rotation(previous_byte: u8, next_byte: u8) -> KeyRotation {
     KeyRotation::sign(&GENESIS_HASH, &create_key_pair(previous_byte), &get_key(next_byte))
 }
 
-/// Key 1 signs the unnamed form.
 fn sign_list(rotations: Vec<KeyRotation>, key_byte: u8) -> Result<SignedPeerList, PeerListError> {
-    create_list().sign_with_rotations(
-        GENESIS_HASH,
-        &create_key_pair(key_byte),
-        rotations,
-        &create_key_pair(1),
-    )
+    create_list().sign_with_rotations(GENESIS_HASH, &create_key_pair(key_byte), rotations)
 }
 
 fn sign_twice_rotated_list() -> SignedPeerList {
@@ -34,14 +30,19 @@ fn sign_twice_rotated_list() -> SignedPeerList {
 
 #[test]
 fn a_signed_list_survives_reformatting_and_no_other_change() {
-    let named = sign_twice_rotated_list();
-    for signed in [named.to_unnamed(), named] {
+    let released_peer = PeerAddress::from_key_pair(&create_key_pair(1), ([127, 0, 0, 1], 7400).into());
+    let released_list = PeerList::new(1_800_000_000_000, vec![released_peer]);
+    let released_cases = [UNNAMED_LIST, LIST_WITHOUT_COMMITMENT]
+        .map(|bytes| (SignedPeerList::parse(bytes).unwrap(), get_genesis_hash(), released_list.clone()));
+    for (signed, genesis_hash, expected) in
+        released_cases.into_iter().chain([(sign_twice_rotated_list(), GENESIS_HASH, create_list())])
+    {
         let verify_bytes =
-            |bytes: &[u8]| SignedPeerList::parse(bytes)?.verify_any_format(&GENESIS_HASH, &get_key(1));
+            |bytes: &[u8]| SignedPeerList::parse(bytes)?.verify_any_format(&genesis_hash, &get_key(1));
         let bytes = signed.to_toml();
         let reformatted =
             format!("\u{feff}# note\n{}", String::from_utf8_lossy(&bytes)).replace('\n', "\r\n");
-        assert_eq!(verify_bytes(reformatted.as_bytes()), Ok(create_list()));
+        assert_eq!(verify_bytes(reformatted.as_bytes()), Ok(expected));
         assert_eq!(SignedPeerList::parse(reformatted.as_bytes()).unwrap().to_toml(), bytes);
         for index in 0..bytes.len() {
             let mut changed = bytes.clone();
@@ -49,7 +50,7 @@ fn a_signed_list_survives_reformatting_and_no_other_change() {
             assert!(verify_bytes(&changed).is_err(), "{index}");
         }
         assert_eq!(
-            signed.verify_any_format(&GENESIS_HASH, &get_key(4)),
+            signed.verify_any_format(&genesis_hash, &get_key(4)),
             Err(PeerListError::WrongSignature(get_key(4)))
         );
     }
@@ -61,7 +62,11 @@ fn a_list_verifies_only_for_the_network_that_it_names() {
     assert_eq!(signed.verify(&GENESIS_HASH, &get_key(1)), Ok(create_list()));
     let expected = PeerListError::WrongNetwork { genesis_hash: GENESIS_HASH, expected_hash: OTHER_HASH };
     assert_eq!(signed.verify_any_format(&OTHER_HASH, &get_key(1)), Err(expected));
-    assert_eq!(signed.to_unnamed().verify(&GENESIS_HASH, &get_key(1)), Err(PeerListError::Unnamed));
+    assert!(signed.has_role_commitment());
+    assert_eq!(
+        SignedPeerList::parse(UNNAMED_LIST).unwrap().verify(&GENESIS_HASH, &get_key(1)),
+        Err(PeerListError::Unnamed)
+    );
     let renamed = String::from_utf8(signed.to_toml())
         .unwrap()
         .replace(&GENESIS_HASH.to_string(), &OTHER_HASH.to_string());

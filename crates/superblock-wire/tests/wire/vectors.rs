@@ -4,7 +4,7 @@ use std::{fs, path::Path, time::Duration};
 
 use serde_json::{Value, json};
 use superblock_wire::{
-    KeyRotation, PeerAddress, PeerList, SignedPeerList, TipSource,
+    KeyRotation, PeerAddress, PeerList, Roles, SignedPeerList, TipSource,
     datagram::*,
     encode, mark_nonce,
     relay::{RelayRequest, shorten_key},
@@ -78,11 +78,16 @@ fn build_vectors() -> Value {
     let peers = vec![PeerAddress::from_key_pair(&key_pair, ([127, 0, 0, 1], 7400).into())];
     let (list, genesis_hash) = (PeerList::new(1_800_000_000_000, peers), get_genesis_hash());
     let named_list = list.clone().sign(genesis_hash, &key_pair).unwrap();
+    let [monitors, entries] = [4, 5].map(|byte| {
+        vec![PeerAddress::from_key_pair(&create_key_pair(byte), ([127, 0, 0, byte], 7400).into())]
+    });
+    let list_with_roles = PeerList { roles: Roles { monitors, entries }, ..list.clone() }
+        .sign(genesis_hash, &key_pair)
+        .unwrap();
     let rotations = [1, 2].map(|byte| {
         KeyRotation::sign(&genesis_hash, &create_key_pair(byte), &create_key_pair(byte + 1).signing_key())
     });
-    let rotated_list =
-        list.sign_with_rotations(genesis_hash, &create_key_pair(3), rotations.into(), &key_pair);
+    let rotated_list = list.sign_with_rotations(genesis_hash, &create_key_pair(3), rotations.into());
     let format_list = |list: SignedPeerList| String::from_utf8(list.to_toml()).unwrap();
     json!({
         "private_key": hex::encode([1; 32]),
@@ -95,7 +100,7 @@ fn build_vectors() -> Value {
         "claims": ([1, 3, 32].map(describe_batch).concat()),
         "known_tips": describe_known_tips(),
         "relayed_claims": ([1, 5, 1024].map(describe_relay_exchange)),
-        "peer_list": format_list(named_list.to_unnamed()),
+        "peer_list_with_roles": format_list(list_with_roles),
         "named_peer_list": format_list(named_list),
         "rotated_peer_list": format_list(rotated_list.unwrap()),
     })

@@ -12,12 +12,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use superblock_client::{BlockId, BlockReference, BlockStatus, Client, ClientOptions, VerifiedTip};
 use superblock_net::StoredFile;
-use superblock_wire::{NetworkFile, PeerList, Request, Response, count_peers};
+use superblock_wire::{NetworkFile, PeerList, Request, Response, Roles, count_peers};
 
 use super::probe::{Finding, Machine, MachineReport, MachineStatus, Prober};
 use crate::{
+    members::{Role, list_members},
     output::{ExitStatus, Output},
-    peer_addresses::{read_list, report_peer_count, verify_list},
+    peer_addresses::{read_list, report_members, verify_list},
 };
 
 /// Bounds the open sockets and the bytes in flight.
@@ -27,7 +28,8 @@ const RECHECK_DELAY: Duration = Duration::from_secs(2);
 
 /// Ask every listed machine by UDP and by TCP, as a wallet would.
 ///
-/// The exit status is 3 if one is dead, unready, stalling, lagging or on another chain.
+/// The exit status is 3 if one is dead, unready, stalling, lagging or on another chain, or if a monitor gives no
+/// ready attestation.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  superblock peer-list check --network network.toml --peer-list peers.toml"
@@ -51,6 +53,8 @@ struct CheckReport {
     /// 0 for the network file's peers.
     version: u64,
     peer_count: usize,
+    monitor_count: usize,
+    entry_count: usize,
     /// The tip that a sync with all serving machines verified.
     tip: Option<BlockReference>,
     /// Why there is no `tip`.
@@ -59,22 +63,28 @@ struct CheckReport {
 }
 
 /// Returns the list with which a new wallet ends up.
-async fn fetch_newest_list(prober: &Prober<'_>) -> PeerList {
-    let mut network = prober.network.clone();
+async fn fetch_newest_list(prober: &Prober<'_>, shipped_network: &NetworkFile) -> PeerList {
+    let mut network = shipped_network.clone();
     let (mut list, mut asked_peers) = (network.to_peer_list(), BTreeSet::new());
     loop {
-        let peers =
-            Vec::from_iter(list.peers.iter().filter(|&peer| asked_peers.insert(peer.clone())).cloned());
+        let addresses = list.peers.iter().chain(&list.roles.entries);
+        let peers = Vec::from_iter(addresses.filter(|&peer| asked_peers.insert(peer.clone())).cloned());
         if peers.is_empty() || network.publisher.is_none() {
             return list;
         }
         let mut responses = stream::iter(&peers)
-            .map(|peer| prober.send_request(peer, Request::NamedPeerList))
+            .map(async |peer| {
+                match prober.send_request(peer, Request::PeerListWithRoles).await {
+                    // A node of release 0.4.0 has closed the connection.
+                    None => prober.send_request(peer, Request::NamedPeerList).await,
+                    response => response,
+                }
+            })
             .buffer_unordered(CONCURRENT_MACHINE_COUNT);
         while let Some(response) = responses.next().await {
             if let Some(Response::PeerList(Some(bytes))) = response
                 && let Ok((served_list, publisher)) =
-                    verify_list(&bytes, prober.network).and(verify_list(&bytes, &network))
+                    verify_list(&bytes, shipped_network).and(verify_list(&bytes, &network))
             {
                 (network.publisher, network.minimum_list_version) =
                     (Some(publisher), served_list.version + 1);
@@ -158,7 +168,8 @@ async fn compare_chains(
 }
 
 async fn check_list(prober: &Prober<'_>, list: &PeerList) -> anyhow::Result<CheckReport> {
-    let resolved = stream::iter(&list.peers).map(Machine::resolve_peer).buffered(CONCURRENT_MACHINE_COUNT);
+    let members = list_members(&list.peers, &list.roles);
+    let resolved = stream::iter(&members).map(Machine::resolve_member).buffered(CONCURRENT_MACHINE_COUNT);
     let listed_machines = resolved.concat().await;
     let mut machines = probe_machines(prober, &listed_machines).await?;
     let mut tip = compare_chains(prober, &mut machines).await?;
@@ -180,6 +191,8 @@ async fn check_list(prober: &Prober<'_>, list: &PeerList) -> anyhow::Result<Chec
             && machines.iter().all(|machine| machine.finding.status == MachineStatus::Healthy),
         version: list.version,
         peer_count: count_peers(&list.peers),
+        monitor_count: count_peers(&list.roles.monitors),
+        entry_count: count_peers(&list.roles.entries),
         tip: tip.as_ref().ok().copied(),
         message: tip.err(),
         machines,
@@ -189,9 +202,10 @@ async fn check_list(prober: &Prober<'_>, list: &PeerList) -> anyhow::Result<Chec
 impl Display for CheckReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let format_address =
-            |MachineReport { machine: Machine { peer, ip_address, .. }, .. }: &MachineReport| {
+            |MachineReport { machine: Machine { peer, role, ip_address, .. }, .. }: &MachineReport| {
                 let suffix = ip_address.map(|address| format!(" ({address})")).unwrap_or_default();
-                format!("{:.8}@{}:{}{suffix}", peer.key, peer.host, peer.port)
+                let role = if *role == Role::Peer { String::new() } else { format!(" ({role})") };
+                format!("{:.8}@{}:{}{suffix}{role}", peer.key, peer.host, peer.port)
             };
         let width = self.machines.iter().map(|machine| format_address(machine).len()).max().unwrap_or(0);
         for machine in &self.machines {
@@ -216,17 +230,18 @@ impl Display for CheckReport {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let network = NetworkFile::load(&arguments.network)?;
-    let prober = Prober { network: &network, timeout: arguments.timeout };
+    let probed_network = NetworkFile { roles: Roles::default(), ..network.clone() };
+    let prober = Prober { network: &probed_network, timeout: arguments.timeout };
     let list = match &arguments.peer_list {
         Some(path) => read_list(path, &network)?.0,
-        None => fetch_newest_list(&prober).await,
+        None => fetch_newest_list(&prober, &network).await,
     };
     ensure!(!list.peers.is_empty(), "{} lists no peer; give --peer-list", arguments.network.display());
     let origin = match list.version {
         0 => "the network file".to_owned(),
         version => format!("list version {version}"),
     };
-    output.print_text(format_args!("Checking {} of {origin}", report_peer_count(&list.peers)))?;
+    output.print_text(format_args!("Checking {} of {origin}", report_members(&list.peers, &list.roles)))?;
     let report = check_list(&prober, &list).await?;
     output.print_result(&report, &report)?;
     Ok(if report.is_healthy { ExitStatus::Success } else { ExitStatus::Undecided })

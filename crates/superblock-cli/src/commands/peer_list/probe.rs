@@ -15,6 +15,9 @@ use superblock_wire::{
     Host, NetworkFile, PeerAddress, Request, Response, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
 };
 
+use super::attestation::probe_attestation;
+use crate::members::{Member, Role};
+
 /// The most severe comes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
@@ -27,6 +30,7 @@ pub(super) enum MachineStatus {
     Lagging,
     Stalling,
     Dead,
+    Unattested,
     Healthy,
 }
 
@@ -36,10 +40,11 @@ pub(super) struct Finding {
     pub(super) cause: Option<String>,
 }
 
-/// A listed peer at one of its IP addresses.
+/// A listed node at one of its IP addresses.
 #[derive(Clone, PartialEq, Eq, Serialize)]
 pub(super) struct Machine {
     pub(super) peer: PeerAddress,
+    pub(super) role: Role,
     /// Set if the peer's name has several addresses.
     pub(super) ip_address: Option<IpAddr>,
     /// Whether it exceeds the number of addresses that a wallet asks for one name.
@@ -73,7 +78,7 @@ pub(super) struct MachineReport {
 impl Machine {
     /// Returns one machine for each address of `peer` that has a route from this host. If wallets would omit
     /// some, it returns all.
-    pub(super) async fn resolve_peer(peer: &PeerAddress) -> Vec<Self> {
+    pub(super) async fn resolve_member(Member { role, peer }: &Member) -> Vec<Self> {
         let mut addresses = match peer.host.clone() {
             // The addresses of `localhost` are one machine, whose node listens on either.
             Host::Name(name) if name != "localhost" => {
@@ -88,6 +93,7 @@ impl Machine {
         }
         let create_machine = |ip_address, index| Self {
             peer: peer.clone(),
+            role: *role,
             ip_address,
             is_excess: index >= MAXIMUM_ADDRESSES_PER_NAME,
         };
@@ -162,6 +168,7 @@ impl Finding {
 }
 
 pub(super) struct Prober<'a> {
+    /// It has no roles, so that each sync depends only on the machines that it tests.
     pub(super) network: &'a NetworkFile,
     pub(super) timeout: Duration,
 }
@@ -237,8 +244,14 @@ impl Prober<'_> {
                 self.probe_udp(PeerAddress { signing_key, ..peer.clone() }).await?,
             ))
         };
-        let ((list_version, signing_key, udp_sync), (tcp, tcp_sync)) =
-            tokio::try_join!(udp_probe, self.probe_tcp(peer))?;
+        let attestation_probe = async {
+            Ok(match machine.role {
+                Role::Monitor => probe_attestation(peer, &self.network.genesis_hash(), self.timeout).await,
+                Role::Peer | Role::Entry => None,
+            })
+        };
+        let ((list_version, signing_key, udp_sync), (tcp, tcp_sync), attestation_finding) =
+            tokio::try_join!(udp_probe, self.probe_tcp(peer), attestation_probe)?;
         let (udp, tcp) = (
             TransportReport::new(Finding::from_sync(&udp_sync), &udp_sync),
             TransportReport::new(tcp, &tcp_sync),
@@ -259,6 +272,7 @@ impl Prober<'_> {
         let tip = udp.tips.or(tcp.tips).map(|(tip, _)| tip);
         let mut report = MachineReport { machine: machine.clone(), finding, udp, tcp, tip, list_version };
         report.merge_findings();
+        attestation_finding.into_iter().for_each(|finding| report.finding.keep_worst(finding));
         Ok(report)
     }
 }
