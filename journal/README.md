@@ -8,6 +8,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 1. **What a phone verifies.** [header-and-proof-layout](header-and-proof-layout.md), [suffix-length-and-close-race](suffix-length-and-close-race.md),
    and [security-holes](security-holes.md) for the attacks that shaped both.
 2. **How it decides.** [trusted-core](trusted-core.md), then [late-claims](late-claims.md) and [dispute-costs](dispute-costs.md).
+   [monitors](monitors.md) and [one-evidence](one-evidence.md) close what silence and late claims left open.
 3. **How claims travel.** [transport](transport.md), [datagram-claims](datagram-claims.md), [relayed-claims](relayed-claims.md), [relay-capacity](relay-capacity.md).
 4. **Overload.** [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
    [node-scheduler](node-scheduler.md) divides a node's time.
@@ -52,10 +53,12 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [late-claims](late-claims.md) | Lost tips, and the last seconds of a hostile delay | |
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
 | [million-syncs](million-syncs.md) | A million syncs that finish | |
+| [monitors](monitors.md) | Monitors: the wallet's side | |
 | [mutation-testing](mutation-testing.md) | Mutation testing | |
 | [names](names.md) | Names: one lookup, and no failure is silence | |
 | [node-faults](node-faults.md) | How a node learns that it is wrong about itself | |
 | [node-scheduler](node-scheduler.md) | One scheduler for all client work | |
+| [one-evidence](one-evidence.md) | One evidence for the whole call | |
 | [overload](overload.md) | Overload: a long queue for connections, and admission before a sync starts | [relayed-claims](relayed-claims.md) |
 | [payments](payments.md) | Sends, resends and the search for payments | |
 | [peer-network](peer-network.md) | A network of 1,000 nodes | |

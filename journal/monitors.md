@@ -1,0 +1,46 @@
+# Monitors: the wallet's side
+
+[monitor-marks](monitor-marks.md) has the monitor's own rules.
+
+## Problem
+
+Release 0.4.0 had a wallet infer everything from silence. That left two faults, which no rule inside one call can remove:
+
+- A staller looks like an honest peer that claims and dies. One staller of 24 made 31 to 34% of the syncs refuse, and seven 96 to 97%.
+- An unheard honest peer looks like a dead one, so a lighter fork won (T7, T8, T16, T28, T43, T46, T48). About 3,700 lines of detectors only narrowed that.
+
+Only information from outside the call helps: who should not be drawn, and how much work exists.
+
+## Options
+
+| option | result |
+|---|---|
+| Refuse a winner whose work grew too slowly, which needs no trusted party | Rejected on a model. The simplest sound rule gives 14 bits against a 30% miner, 2 with a clock that lags 6 h. It costs 82 KB after 3 days offline and 190 KB after 6 months. On real proof files it passed forks of 120, 250 and 500 blocks, and a false stable tip needs 33. It refused an honest chain after a pause of 9 h, and 4 to 29% of the syncs on five of the real hash-rate histories with an anchor of 6 months. |
+| `supporter_count` as the default | Twelve hostile peers then beat a slow honest one. It stays for lists without monitors. |
+| One monitor is enough | One stolen key or one fault decides alone. |
+| A gossiped status that expires by the clock | A phone's clock becomes part of the promise. |
+| Release a convicted peer's claim within the call | It breaks promise 2 whenever a monitor is wrong. |
+| **A majority of monitors, fresh through the relay's nonce root** | Chosen. A monitor signs once for each batch of each relay, so its load does not grow with the phones. |
+
+## What a review of the design changed
+
+A model that wrote neither the design nor the code looked for counterexamples before anything was built.
+
+- **"Near" did not imply promise 3.** With an exception for recent ancestors, an ancestor of one correct monitor's tip could be lighter than another's on a sibling branch.
+  The floor now has no such exception. The price is one repeated request when a block reaches the monitors before all drawn peers: a test has that under 1 s at 100 ms.
+- **A restart could forget an unheard peer.** A hostile peer can force a restart, and a new list was drawn afresh. With monitors the drawn set now only grows, and marks are applied once, before the draw.
+- **Roles could be stripped.** Release 0.4.0 rejects unknown keys, so a form without roles must exist, with the same version. The review proposed a second signature and an order on the two forms.
+  Instead, the 64 bytes that held the signature for 0.3.0 now hold a marker and the hash of the roles. 0.4.0 covers that field with its own signature check and ignores its content, so a list needs one signature, and a stripped list shows that it is stripped.
+- **An unsigned claim is a hole either way.** If it counts, a staller uses it and no complaint is possible. If it is dropped, promise 2 fails. So with monitors every reply that can carry a new claim is signed, "unknown tip" and the queries included.
+  Polls are still open (T64): their nonce would derive from a challenge that is older than a monitor accepts.
+
+One finding was rejected. It proposed to adopt without the floor whenever every drawn machine is heard, so that one compromised monitor has no veto beside a dead one.
+That state has no correct majority, and the rule would let a draw of only hostile peers win although the monitors have been heard. Such a draw is now widened until it has the attested work.
+
+## Costs
+
+An attested sync takes 4 round trips and a relay's delay: hello, attestations, claims, data. Asking for the data together with the claims would save one, and belongs to the scheduler.
+A returning phone without UDP also loses the update that came with its first claim.
+
+Entries are asked in steps of 1, 2 and 5, each after 300 ms. Asking them one by one, as first designed, would take up to 2.4 s for 8, above both latency targets.
+These requests bypass the table's timers, because the retry policy treats every machine with a cookie as a drawn peer.
