@@ -29,7 +29,7 @@ def test_background_refresh_of_the_manual_shows_a_send(devnet: Devnet, state_pat
     assert subprocess.check_output(command, text=True) == "[PENDING]\n"
 
 
-def test_push_handler_of_the_manual_announces_only_a_proved_payment(devnet: Devnet, state_path: str) -> None:
+def test_swift_push_handler_of_the_manual_announces_only_a_proved_payment(devnet: Devnet, state_path: str) -> None:
     command = [*build_command("swift", "ManualTest"), devnet.network_path, state_path]
     transaction_ids = [devnet.request_json("/v1/blocks/1000")["transactions"][0], "ab" * 32]
     outputs = [subprocess.check_output([*command, transaction_id], text=True) for transaction_id in transaction_ids]
