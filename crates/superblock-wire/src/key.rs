@@ -31,10 +31,13 @@ impl PublicKey {
 impl SigningKey {
     /// Verifies strictly: a key or a commitment of small order and a non-canonical scalar fail.
     pub(crate) fn verify_signature(&self, message: &[u8], signature: &[u8; 64]) -> bool {
-        crate::signature_cache::verify_once(&self.0, signature, message, || {
+        let verify = || {
             VerifyingKey::from_bytes(&self.0)
                 .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
-        })
+        };
+        #[cfg(feature = "signature-cache")]
+        let verify = || crate::signature_cache::verify_once(&self.0, signature, message, verify);
+        verify()
     }
 }
 
@@ -181,6 +184,7 @@ impl KeyPair {
         let signature = ed25519_dalek::Signer::sign(&self.secrets.signer, message).to_bytes();
         let signature = signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes");
         // With the cache, a simulated client need not verify what a simulated node has just signed.
+        #[cfg(feature = "signature-cache")]
         crate::signature_cache::verify_once(&self.signing_key().0, &signature, message, || true);
         signature
     }

@@ -21,6 +21,7 @@ mod peer_list;
 pub mod relay;
 mod responder;
 mod roles;
+#[cfg(feature = "signature-cache")]
 mod signature_cache;
 mod stream_responder;
 mod text_file;
@@ -43,6 +44,7 @@ pub use peer_list::{
 };
 pub use responder::{RespondError, build_claim, build_details, build_responses, encode_responses, respond};
 pub use roles::{MAXIMUM_MONITOR_COUNT, RoleError, Roles};
+#[cfg(feature = "signature-cache")]
 pub use signature_cache::enable_signature_cache;
 pub use stream_responder::{StreamResponder, build_unknown_tip};
 pub use text_file::{FileError, TextFile};
