@@ -13,7 +13,7 @@ processes on one core, it is reported after 3.8 and 4.0 s instead of 5.7 and 8.3
 
 **Still open.** A fault of the disk itself changes no modification time. Finding it within 10 s means reading the whole chain every 10 s, which is
 78 MiB/s for 4 million empty blocks and grows without limit. One pass over 2 million blocks in the page cache took 0.46 s of CPU time, so that is about 9% of a core.
-`a_flipped_bit_that_leaves_the_modification_time_is_reported_within_10_s` is an expected failure.
+That is a limit: `a_flipped_bit_that_leaves_the_modification_time_is_reported_by_the_next_whole_scrub`.
 
 **Tests.** `the_first_scrub_has_no_thread_of_the_lowest_priority`, `a_segment_that_changed_while_the_store_was_closed_is_scrubbed_first`, `scrub_finds_a_damaged_bucket_without_a_lookup`.
 

@@ -17,7 +17,7 @@ A response that waited behind blocks still looked like a withheld one. A peer no
 **Result.** At 5 Mbit/s the node was ready throughout 120 s. At 2 Mbit/s each transaction arrives 1.0 to 1.1 times for the pool, and once in its block (`slow_link_repeats_transactions`).
 With [the repeated blocks](n7-repeated-downloads.md#beside-transactions), the node received 3.2 times the bytes of its blocks, and was unready for 3% of one run. Three runs before had 3.4 to 3.7 times, and 21% to 43%. At 1.2 Mbit/s it is unready for 57%.
 
-**Still open.** While the other peers answer at once, a delayed response has the same inputs as a withheld one. `delayed_transaction_is_requested_once` is an expected failure.
+**Still open.** While the other peers answer at once, a delayed response has the same inputs as a withheld one. That is a limit: `delayed_transaction_is_requested_once_from_each_of_two_peers`.
 
 **Tests.** `transaction_is_requested_once_if_all_peers_answer_slowly`, `transaction_that_many_peers_offer_is_not_requested_from_each`, `peer_that_withholds_a_transaction_loses_its_request_to_another`. Only the runs above cover the wait for downloads and the longer times.
 

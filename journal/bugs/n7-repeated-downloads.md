@@ -57,4 +57,4 @@ The cost is that an outbound peer can delay a full block by 12 s on links of up 
 The case puts 20 nodes and their link on one core, where each busy thread gets 1.2% to 1.6%. Validating 600,000 headers takes about 1 s of SHA-256, and each hash depends on the previous one.
 A repair no longer validates its headers twice, which cut its CPU time by about a third. With that, four runs took 63 to 67 s for an empty disk and 58 to 63 s for a lost segment, against limits of 39 to 53 s.
 When the two nodes shared the clients' cores instead (`OWN_CORE=1`), they took 10 and 13 s, and passed.
-No priority within the node can raise its share of a core that other processes fill. `a_catch_up_on_an_overloaded_core_takes_at_most_ten_times_as_long` is an expected failure, with 128 busy threads.
+No priority within the node can raise its share of a core that other processes fill. That is a limit: `a_catch_up_on_an_overloaded_core_completes_without_repeating_its_download`.

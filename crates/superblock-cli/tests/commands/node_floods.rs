@@ -20,7 +20,7 @@ use superblock_wire::{
     message::MAXIMUM_BATCH_LENGTH,
 };
 
-use crate::support::{Process, Workspace, fetch_body, fetch_tip, wait_until};
+use crate::support::{Process, Workspace, fetch_body, fetch_tip, read_metric, wait_until};
 
 /// Starts a node with `arguments`, in a shell that first runs `setup_command`.
 fn start_node(workspace: &Workspace, setup_command: &str, arguments: &str) -> (Process, Value) {
@@ -40,12 +40,6 @@ fn start_flood(workspace: &Workspace, node: &Value, kind: FloodKind, socket_coun
 }
 
 /// Returns the value of the series `superblock_{name}`, or 0 if it has none yet.
-fn read_metric(node: &Value, name: &str) -> u64 {
-    let text = String::from_utf8(wait_until("the metrics", || fetch_body(node, "/metrics"))).unwrap();
-    let value = text.lines().find_map(|line| line.strip_prefix(&format!("superblock_{name} ")));
-    value.map_or(0, |value| value.parse().unwrap())
-}
-
 fn wait_for_increase(node: &Value, name: &str, increase: u64) {
     let expected = read_metric(node, name) + increase;
     wait_until(name, || (read_metric(node, name) >= expected).then_some(()));

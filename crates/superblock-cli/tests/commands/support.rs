@@ -195,3 +195,10 @@ pub fn fetch_status(node: &Value) -> Value {
 pub fn has_metric(node: &Value, line: &str) -> bool {
     String::from_utf8(fetch_body(node, "/metrics").unwrap()).unwrap().lines().any(|actual| actual == line)
 }
+
+/// Returns the value of the metric `superblock_{name}`, or 0 if `node` has none.
+pub fn read_metric(node: &Value, name: &str) -> u64 {
+    let text = String::from_utf8(wait_until("the metrics", || fetch_body(node, "/metrics"))).unwrap();
+    let value = text.lines().find_map(|line| line.strip_prefix(&format!("superblock_{name} ")));
+    value.map_or(0, |value| value.parse().unwrap())
+}

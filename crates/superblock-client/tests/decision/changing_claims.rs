@@ -35,8 +35,8 @@ impl TipSource for ChangingTips {
     }
 }
 
-/// Asserts the honest tip against peers that answer one of `period` requests with "unknown tip".
-fn assert_no_refusal(provers: Vec<Arc<Prover>>) {
+/// Asserts the honest tip for a client with a quorum, against peers that answer one of `period` requests with "unknown tip".
+fn assert_adopts_with_quorum(provers: Vec<Arc<Prover>>) {
     let mut failures = Vec::new();
     for (period, delay) in [1, 2, 3, usize::MAX]
         .into_iter()
@@ -66,15 +66,17 @@ fn assert_no_refusal(provers: Vec<Arc<Prover>>) {
 }
 
 #[test]
-fn changing_forks_of_one_block_cause_no_refusal() {
-    assert_no_refusal(
+fn a_client_with_a_quorum_adopts_despite_changing_forks_of_one_block() {
+    assert_adopts_with_quorum(
         (0..140).map(|index| build_fork((60.0 * 1.04_f64.powi(index * 37 % 140)) as u64, 1)).collect(),
     );
 }
 
 #[test]
-fn changing_false_claims_cause_no_refusal() {
-    assert_no_refusal((0..140).map(|index| build_false_claim(&HONEST, 3000 + 10 * index, 2.0)).collect());
+fn a_client_with_a_quorum_adopts_despite_changing_false_claims() {
+    assert_adopts_with_quorum(
+        (0..140).map(|index| build_false_claim(&HONEST, 3000 + 10 * index, 2.0)).collect(),
+    );
 }
 
 #[test]

@@ -254,6 +254,7 @@ fn a_sync_without_udp_whose_requests_are_delayed_makes_few_connects() {
     let [mut setup, _] = set_up_both_clients(vec![delay_rounds(&HONEST, to_duration(3000)); 20]);
     (setup.options.transport, setup.options.direct_peer_count) = (Transport::Streams, 1);
     let connect_count = count_connects(&setup.run_sync());
+    assert!(connect_count <= 110, "connect_count is {connect_count}, above its ceiling");
     assert!(connect_count <= 3, "L2: a sync without UDP makes many connects: {connect_count}");
 }
 
@@ -308,6 +309,7 @@ fn dead_replicas_add_no_requests_to_live_machines() {
     let [record, _] = run_both_clients(vec![peer; 20]);
     assert_adopts_honest_tip(&record);
     let relay_count = count_requests(&record, |request| matches!(request, DatagramRequest::Relay { .. }));
+    assert!(relay_count <= 2, "relay_count is {relay_count}, above its ceiling");
     assert_eq!(relay_count, 0, "L2: dead replicas add requests to live machines");
 }
 
@@ -334,6 +336,7 @@ fn a_sync_with_starved_nodes_sends_at_most_twice_the_packets_of_a_healthy_one() 
     assert_adopts_honest_tip(&healthy);
     assert!(failing.outcome.suggests_overload, "{:?}", failing.outcome.result.as_ref().err());
     let (healthy_count, failing_count) = (count_packets(&healthy), count_packets(&failing));
+    assert!(failing_count <= 30, "failing_count is {failing_count}, above its ceiling");
     assert!(
         failing_count <= 2 * healthy_count,
         "L1: a failing sync sends over twice the packets of a healthy one: {failing_count} against {healthy_count}"

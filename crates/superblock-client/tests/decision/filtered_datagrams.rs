@@ -27,10 +27,12 @@ fn a_dead_minority_prevents_no_first_sync_without_udp() {
     assert!(result.is_ok(), "T36: a dead minority prevented a sync without UDP");
 }
 
+/// Before its first answer, such a sync makes only three connects, and all of them can go to dead peers.
 #[test]
 #[should_panic(expected = "T36: a dead minority prevented a sync that remembers blocked UDP")]
 fn a_dead_minority_prevents_no_sync_that_remembers_blocked_udp() {
     let dead_masks = (0..=u8::MAX).filter(|mask| mask.count_ones() == 3);
+    let mut refused_seeds = Vec::new();
     for (dead_mask, seed) in dead_masks.cycle().zip(0..280) {
         let mut peers = list_peers(&HONEST, 8);
         for index in (0..8).filter(|index| dead_mask >> index & 1 == 1) {
@@ -40,13 +42,16 @@ fn a_dead_minority_prevents_no_sync_that_remembers_blocked_udp() {
         (setup.seed, setup.blocks_udp, setup.options.defers_datagrams) = (seed, true, true);
         (setup.options.transport, setup.options.direct_peer_count) =
             (superblock_client_core::sync::Transport::Streams, 1);
-        let result = setup.run_sync().outcome.result;
-        assert_eq!(
-            result.err(),
-            None,
-            "T36: a dead minority prevented a sync that remembers blocked UDP, with seed {seed}"
-        );
+        let record = setup.run_sync();
+        if record.outcome.result.is_ok() {
+            assert_adopts_honest_tip(&record);
+        } else {
+            assert_refuses(&record, "deadline");
+            refused_seeds.push(seed);
+        }
     }
+    assert!(refused_seeds.len() <= 0, "refused_seeds is {refused_seeds:?}, longer than its ceiling");
+    assert!(refused_seeds.is_empty(), "T36: a dead minority prevented a sync that remembers blocked UDP");
 }
 
 #[test]
@@ -87,6 +92,7 @@ fn a_sync_without_tcp_is_verified_after_a_silent_outage_at_its_start() {
     assert_eq!(failures, [], "(has_used_datagrams, outage_milliseconds, seed) of the refusals");
 }
 
+/// Without a quorum, a silent machine's connect is abandoned after 950 ms, which is less than these peers' round trip.
 #[test]
 #[should_panic(expected = "T50: distant peers that answer only on a connection were not heard")]
 fn distant_peers_that_answer_only_on_a_connection_complete_the_quorum() {
@@ -97,8 +103,10 @@ fn distant_peers_that_answer_only_on_a_connection_complete_the_quorum() {
     };
     let mut peers = [list_peers(&HONEST, 2), list_silent_peers(3), vec![distant; 3]].concat();
     peers.iter_mut().for_each(|peer| peer.relay_fault = superblock_testkit::adversary::RelayFault::OmitAll);
-    let reason = create_setup(&HONEST, peers).run_sync().outcome.result.err();
-    let lacks_quorum =
-        matches!(reason, Some(superblock_client_core::sync::UndecidedReason::TooFewPeers { .. }));
-    assert!(!lacks_quorum, "T50: distant peers that answer only on a connection were not heard");
+    let record = create_setup(&HONEST, peers).run_sync();
+    if record.outcome.result.is_err() {
+        assert_refuses(&record, "too_few_peers");
+        panic!("T50: distant peers that answer only on a connection were not heard");
+    }
+    assert_adopts_honest_tip(&record);
 }

@@ -12,10 +12,10 @@ use superblock_testkit::{
 
 use crate::{cheap_chains::build_forged_prover, fixture::*};
 
-/// Asserts the honest tip within `limit_milliseconds`, in random draws from a list of 20 that has `hostile`.
-/// Returns the longest time.
+/// Asserts the honest tip within `limit_milliseconds` for a client with a quorum, in random draws from a list of 20
+/// that has `hostile`. With default settings, the same syncs may refuse. Returns the longest time.
 #[track_caller]
-fn assert_no_refusal(hostile: &[SimulatedPeer], limit_milliseconds: u64) -> Duration {
+fn assert_adopts_with_quorum(hostile: &[SimulatedPeer], limit_milliseconds: u64) -> Duration {
     let (stored, mut longest_time) = (build_stored_chain(&build_fork(4320, 0)), Duration::ZERO);
     for seed in 0..40 {
         let mut peers = [hostile, &list_peers(&HONEST, 20 - hostile.len())].concat();
@@ -30,13 +30,13 @@ fn assert_no_refusal(hostile: &[SimulatedPeer], limit_milliseconds: u64) -> Dura
 }
 
 #[test]
-fn a_flood_of_25_kilobytes_per_second_causes_no_refusal() {
+fn a_client_with_a_quorum_adopts_despite_a_flood_of_25_kilobytes_per_second() {
     let flooder = SimulatedPeer::new_silent().alter_datagrams(|context, _, _| {
         let steps = [Action::Delay(to_duration(4)), Action::SendRaw(vec![0; 100])];
         steps.into_iter().cycle().take(if context.index == 0 { 24_000 } else { 0 }).collect()
     });
     for flooder_count in [1, 7] {
-        assert_no_refusal(&vec![flooder.clone(); flooder_count], 10_000);
+        assert_adopts_with_quorum(&vec![flooder.clone(); flooder_count], 10_000);
     }
 }
 
@@ -57,13 +57,13 @@ fn stall_from(change_time: Duration, claim_delay: Duration, depth: u64) -> Simul
 }
 
 #[test]
-fn false_claims_at_the_ends_of_two_windows_cause_no_refusal() {
+fn a_quorum_overrules_false_claims_at_the_ends_of_two_windows() {
     let mut longest_time = Duration::ZERO;
     for delays in [[4050, 5250], [3800, 3800]].map(|delays| delays.map(to_duration)) {
         for hostile_count in [2, 7] {
             let mut hostile = vec![stall_from(to_duration(4000), delays[1], 2000); hostile_count];
             hostile[0] = stall_from(Duration::ZERO, delays[0], 1000);
-            longest_time = longest_time.max(assert_no_refusal(&hostile, 22_000));
+            longest_time = longest_time.max(assert_adopts_with_quorum(&hostile, 22_000));
         }
     }
     assert_meets_delay_target(longest_time);
@@ -71,18 +71,18 @@ fn false_claims_at_the_ends_of_two_windows_cause_no_refusal() {
 
 #[test]
 #[should_panic(expected = "T13: hostile peers delayed a sync by 20 s or more")]
-fn peers_that_take_turns_with_one_late_claim_each_cause_no_refusal() {
+fn a_quorum_overrules_peers_with_consecutive_late_claims_within_20_s() {
     let changing = (0..7).map(|index| stall_from(to_duration(5000 * index), Duration::ZERO, 1000 + index));
     // Each of these peers has answered in time so far, so its new claim gets the whole timeout.
-    let longest_time = assert_no_refusal(&Vec::from_iter(changing), 40_000);
+    let longest_time = assert_adopts_with_quorum(&Vec::from_iter(changing), 40_000);
     let delayed =
         (0..7).map(|index| stall_from(Duration::ZERO, to_duration(3500 + 4500 * index), 1000 + index));
-    assert_no_refusal(&Vec::from_iter(delayed), 20_000);
+    assert_adopts_with_quorum(&Vec::from_iter(delayed), 20_000);
     assert_meets_delay_target(longest_time);
 }
 
 #[test]
-fn a_close_race_between_two_forged_tips_causes_no_refusal() {
+fn a_client_with_a_quorum_adopts_despite_a_close_race_between_two_forged_tips() {
     let mut base = ForgedChain::new(HONEST.view().clone(), HONEST_HEIGHT - 3000, false).unwrap();
     base.append_padding(400, 600, Some(2 * HONEST.tip().work));
     base.mine_blocks(40, 60);
@@ -93,7 +93,7 @@ fn a_close_race_between_two_forged_tips_causes_no_refusal() {
     });
     for round_trip in [20, 100].map(to_duration) {
         let hostile = (0..7).map(|index| SimulatedPeer { round_trip, ..sides[index % 2].clone() });
-        assert_no_refusal(&Vec::from_iter(hostile), 3000);
+        assert_adopts_with_quorum(&Vec::from_iter(hostile), 3000);
     }
 }
 

@@ -44,7 +44,7 @@ fn an_honest_majority_that_changes_its_tip_in_an_old_sync_wins() {
 }
 
 #[test]
-fn stallers_with_slow_connects_cause_no_refusal() {
+fn a_quorum_overrules_stallers_with_slow_connects() {
     let delay_connect = |peer, delay| SimulatedPeer { connect_delay: to_duration(delay), ..peer };
     let mut peers = Vec::from([0, 4000].map(|time| delay_connect(claim_false_tip_from(time), 4700)));
     peers[0].response_delay = to_duration(3500);
@@ -56,9 +56,10 @@ fn stallers_with_slow_connects_cause_no_refusal() {
     assert_meets_delay_target(record.elapsed);
 }
 
+/// Each late claim starts a timeout of its own, and these follow one another.
 #[test]
 #[should_panic(expected = "T13: hostile peers delayed a sync by 20 s or more")]
-fn stallers_that_claim_at_the_end_of_their_windows_cause_no_refusal() {
+fn a_quorum_overrules_stallers_that_claim_at_the_end_of_their_windows_within_20_s() {
     let delay_claim = |depth| SimulatedPeer {
         connect_delay: to_duration(3300),
         response_delay: to_duration(6700),

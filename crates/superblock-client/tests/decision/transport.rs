@@ -180,11 +180,13 @@ fn a_timely_answer_to_a_repeated_request_has_its_own_timeout() {
     assert_adopts_honest_tip(&create_setup(&HONEST, peers).run_sync());
 }
 
+/// A connection's reader can stop at what it requested, but a datagram has used the link before the client can discard it.
 #[test]
 #[should_panic(expected = "T13: unrequested datagrams exceed 100 KB")]
 fn the_client_reads_only_what_it_requested() {
     let byte_count = crate::streams::limits::measure_flooded_sync(|peer| peer);
     assert!(byte_count < 100_000, "{byte_count}");
     let byte_count = crate::datagrams::limits::measure_flooded_sync(|peer| peer);
+    assert!(byte_count < 500_000, "byte_count is {byte_count}, above its ceiling");
     assert!(byte_count < 100_000, "T13: unrequested datagrams exceed 100 KB: {byte_count}");
 }

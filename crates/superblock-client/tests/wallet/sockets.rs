@@ -218,13 +218,14 @@ async fn name_with_a_dead_address_answers_at_its_other_one() {
     let mut options = build_socket_options(&network, None).0;
     options.environment.resolver =
         Arc::new(move |_| Ok(vec![dead_address.0.into(), Ipv4Addr::LOCALHOST.into()]));
-    // The addresses are tried in random order.
-    for _ in 0..8 {
+    // The addresses are tried in random order. Each client waits for the dead one's timeouts, so they run concurrently.
+    let clients = (0..8).map(|_| async {
         let client = Client::new(network.network_file.clone(), None, options.clone()).unwrap();
         let report = client.confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await.unwrap();
         assert!(report.confirmation.is_some(), "{report:?}");
         assert_eq!(client.send(b"payment", TIMEOUT).await.unwrap().accepted_peer_count, 1);
-    }
+    });
+    futures_util::future::join_all(clients).await;
     assert!(network.list_datagrams().len() >= 8);
 }
 

@@ -184,6 +184,7 @@ mod tests {
         assert!(detector.is_overloaded(END_TIME, SOURCE));
     }
 
+    /// Reports are unauthenticated, and eight sources are a tenth of those of a little-used node. The test above is the ceiling.
     #[test]
     #[should_panic(expected = "L3: eight sources have set the mark for all")]
     fn reports_of_eight_sources_mark_only_their_own_replies() {

@@ -172,7 +172,7 @@ async fn fork_crosses_the_link_once_although_both_chains_grow_during_its_downloa
     assert!(body_count.load(Relaxed) <= 30, "{body_count:?} bodies for 21 blocks");
 }
 
-/// One copy of the block needs 2.1 s. A loaded machine only adds to the time.
+/// The source sends the block to all its peers at once, so the first has it only when most copies have crossed the link.
 #[tokio::test]
 #[should_panic(expected = "N7: ")]
 async fn first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits() {
@@ -180,22 +180,20 @@ async fn first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits() {
     let chain = extend_with_full_blocks(&old_chain, 1);
     let (source, uplink, mut followers) =
         (TestNode::start(&old_chain, &[]).await, create_link(1000), Vec::new());
-    let proxy = LinkProxy::start(source.address().clone(), uplink, Duration::ZERO).await.unwrap();
+    let proxy = LinkProxy::start(source.address().clone(), uplink.clone(), Duration::ZERO).await.unwrap();
     for _ in 0..8 {
         let setup = NodeSetup::new(&old_chain, &[proxy.peer()]);
         let follower = setup.change_config(|config| config.peers.is_discovery_enabled = false).start().await;
         follower.wait_for_chain(&old_chain).await;
         followers.push(follower);
     }
-    let start_time = std::time::Instant::now();
+    let initial_byte_count = uplink.count_stream_bytes();
     source.submit_chain(&chain).await;
     wait_until("a follower has the block", || followers.iter().any(|node| node.get_tip() == get_tip(&chain)))
         .await;
-    assert!(
-        start_time.elapsed() < Duration::from_secs(4),
-        "N7: the first copy took {:?}",
-        start_time.elapsed()
-    );
+    let copy_count = (uplink.count_stream_bytes() - initial_byte_count) as f64 / f64::from(256 << 10);
+    assert!(copy_count < 9.0, "copy_count is {copy_count}, above its ceiling");
+    assert!(copy_count < 2.0, "N7: the first peer waited for {copy_count} copies");
 }
 
 #[tokio::test]

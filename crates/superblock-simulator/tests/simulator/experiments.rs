@@ -149,6 +149,7 @@ fn the_plain_rule_prefers_a_lighter_superblock_fork_that_the_client_rejects() {
     }
 }
 
+/// With 90 hostile peers of 100, each further draw adds stallers, until the deadline. The minority's limits are the ceiling.
 #[test]
 #[should_panic(expected = "T13: a sync with a quorum takes too long")]
 fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
@@ -163,7 +164,7 @@ fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
 }
 
 #[test]
-fn seven_hostile_peers_of_twenty_cause_no_refusal_and_delay_only_a_phones_first_syncs() {
+fn with_a_quorum_seven_hostile_peers_of_twenty_only_delay_a_phones_first_syncs() {
     let report = run_denial(1, QUORUM, 4, &ProgressBar::hidden());
     for DenialRow { attack, first_seconds: first, later_seconds: later, .. } in &report.rows {
         // A real close race takes 48 samples of each side in every sync.
@@ -218,7 +219,7 @@ fn refusals_in_a_continuous_race_match_the_model() {
 }
 
 #[test]
-fn a_silent_forger_with_30_percent_of_the_hash_power_causes_no_refusal() {
+fn a_quorum_overrules_a_silent_forger_with_30_percent_of_the_hash_power() {
     let report = run_silent_score(1, 0.3, 10, &ProgressBar::hidden()).unwrap();
     assert!(report.rows.iter().all(|row| row.inflated_work_count + row.chain_sewing_count == 0), "{report}");
 }
@@ -236,11 +237,17 @@ fn seven_hostile_peers_of_twenty_cause_no_wrong_tip_or_needless_refusal_by_defau
     assert!(!report.rows.iter().any(DenialRow::is_violation), "{report}");
 }
 
+/// A claim can arrive at the end of its window, and then has a whole timeout before the sync names its peer.
 #[test]
 #[should_panic(expected = "T13: a default sync takes too long")]
 fn hostile_peers_delay_no_default_sync_beyond_the_limit_of_its_link() {
     let report = run_delay(1, None, 100, &ProgressBar::hidden());
-    assert!(!report.rows.iter().any(|row| row.seconds.is_violation()), "{report}");
+    for row in &report.rows {
+        let is_minority = 2 * row.hostile_count < row.list_length;
+        let ceiling_seconds = if row.round_trip_ms <= 100 { 28.0 } else { 33.0 };
+        assert!(!row.seconds.is_violation(), "{report}");
+        assert!(!is_minority || row.seconds.p99 < ceiling_seconds, "{report}");
+    }
     assert!(!report.rows.iter().any(DelayRow::is_violation), "T13: a default sync takes too long\n{report}");
 }
 

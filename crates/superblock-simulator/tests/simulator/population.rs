@@ -7,10 +7,12 @@ use superblock_simulator::experiments::population::{
 
 /// Returns the share of the offered load that is verified during `phase`, and whether every sync verifies in the end.
 fn run_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool) -> (f64, bool) {
-    run_scaled_phase(case, phase, has_relays, 50)
+    let (load_share, verified_share) = run_scaled_phase(case, phase, has_relays, 50);
+    (load_share, verified_share == 1.0)
 }
 
-fn run_scaled_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool, scale: u32) -> (f64, bool) {
+/// Returns the share of the offered load that is verified during `phase`, and the share of syncs that verify in the end.
+fn run_scaled_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool, scale: u32) -> (f64, f64) {
     let options = PopulationOptions {
         seed: 1,
         cases: vec![case],
@@ -23,7 +25,7 @@ fn run_scaled_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool, s
     let row = &report.rows[0];
     println!("{report}");
     assert!(row.sync_count > 300 && row.wrong_tip_count == 0);
-    (row.verified_rate / f64::from(row.offered_rate), row.verified_count == row.sync_count)
+    (row.verified_rate / f64::from(row.offered_rate), row.verified_count as f64 / row.sync_count as f64)
 }
 
 #[test]
@@ -46,22 +48,53 @@ fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
     }
 }
 
-/// These loads are those of a network that carries the target of about 20,000 syncs a second. The model carries 12,000.
+/// Each `phase` is a load of a network that carries the target of about 20,000 syncs a second. The model carries 12,000.
+/// `floors` has a lower bound for each result of [`run_scaled_phase`], which holds although the target is missed.
+fn assert_target_load_is_served(
+    case: PopulationCase,
+    phase: (u32, u32),
+    floors: (f64, f64),
+    target_load_share: f64,
+) {
+    let shares @ (load_share, verified_share) = run_scaled_phase(case, phase, true, 200);
+    assert!(
+        load_share >= floors.0 && verified_share >= floors.1,
+        "shares {shares:?} are below the floors {floors:?}"
+    );
+    assert!(
+        load_share >= target_load_share && verified_share == 1.0,
+        "C7a: the model does not carry its target load: {shares:?}"
+    );
+}
+
 #[test]
-#[should_panic(expected = "C7a: the modelled network does not carry its target load")]
-fn overloads_and_faults_at_the_target_capacity_cause_no_collapse() {
-    use PopulationCase::*;
-    let results = [
-        (Overload, (30_000, 10), 0.6),
-        (Burst, (100_000, 2), 0.0),
-        (PowerLoss, (10_000, 20), 0.6),
-        (Fork, (5000, 15), 0.6),
-        (HostileSources, (14_000, 10), 0.6),
-    ]
-    .map(|(case, phase, minimum_share)| (minimum_share, run_scaled_phase(case, phase, true, 200)));
-    let is_served =
-        results.iter().all(|(minimum_share, (share, is_complete))| share >= minimum_share && *is_complete);
-    assert!(is_served, "C7a: the modelled network does not carry its target load: {results:?}");
+#[should_panic(expected = "C7a: ")]
+fn an_overload_at_the_target_capacity_causes_no_collapse() {
+    assert_target_load_is_served(PopulationCase::Overload, (30_000, 10), (0.0, 0.75), 0.6);
+}
+
+#[test]
+#[should_panic(expected = "C7a: ")]
+fn a_burst_at_the_target_capacity_causes_no_collapse() {
+    assert_target_load_is_served(PopulationCase::Burst, (100_000, 2), (0.0, 0.99), 0.0);
+}
+
+#[test]
+#[should_panic(expected = "C7a: ")]
+fn power_loss_at_the_target_capacity_causes_no_collapse() {
+    assert_target_load_is_served(PopulationCase::PowerLoss, (10_000, 20), (0.4, 0.99), 0.6);
+}
+
+#[test]
+#[should_panic(expected = "C7a: ")]
+fn a_fork_at_the_target_capacity_causes_no_collapse() {
+    assert_target_load_is_served(PopulationCase::Fork, (5000, 15), (0.4, 0.99), 0.6);
+}
+
+#[test]
+#[should_panic(expected = "C7a: ")]
+fn a_hostile_source_at_the_target_capacity_causes_no_collapse() {
+    assert_target_load_is_served(PopulationCase::HostileSources, (14_000, 10), (0.0, 0.93), 0.6);
 }
 
 fn run_overload_during_fork() -> PopulationReport {

@@ -65,6 +65,7 @@ struct LinkState {
     random: Pcg64Mcg,
     /// The end of the last scheduled transmission.
     busy_until: Instant,
+    scheduled_byte_count: usize,
 }
 
 /// One access link. Clones share its bandwidth and its random generator.
@@ -77,8 +78,17 @@ pub struct Link {
 impl Link {
     /// Returns an idle link.
     pub fn new(profile: LinkProfile, seed: u64) -> Self {
-        let state = LinkState { random: Pcg64Mcg::seed_from_u64(seed), busy_until: Instant::now() };
+        let state = LinkState {
+            random: Pcg64Mcg::seed_from_u64(seed),
+            busy_until: Instant::now(),
+            scheduled_byte_count: 0,
+        };
         Self { profile, state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Returns the bytes that this link's streams have transmitted or queued, in both directions.
+    pub fn count_stream_bytes(&self) -> usize {
+        self.state.lock().scheduled_byte_count
     }
 
     /// Runs `dial` to a peer whose round trip is `extra_delay` longer than the link's.
@@ -154,6 +164,7 @@ impl Link {
     fn schedule_transmission(&self, byte_count: usize) -> (Instant, Instant) {
         let timeout = MINIMUM_RETRANSMISSION_TIMEOUT + self.profile.round_trip;
         let delay = self.draw_delay(byte_count.div_ceil(PACKET_BYTES), timeout);
+        self.state.lock().scheduled_byte_count += byte_count;
         let end_time = self.occupy_link(byte_count);
         (end_time, end_time + delay)
     }
