@@ -20,7 +20,7 @@ use superblock_wire::{
     message::MAXIMUM_BATCH_LENGTH,
 };
 
-use crate::support::{Process, Workspace, fetch_body, fetch_tip, read_metric, wait_until};
+use crate::support::{Process, Workspace, fetch_tip, read_metric, wait_until};
 
 /// Starts a node with `arguments`, in a shell that first runs `setup_command`.
 fn start_node(workspace: &Workspace, setup_command: &str, arguments: &str) -> (Process, Value) {
