@@ -29,6 +29,8 @@ pub(super) fn name_tip(claim: &Claim) -> NamedBlock {
 pub(super) enum Position {
     /// It has more work than the monitor's tip.
     Ahead,
+    /// It is near, and was ahead when the monitor asked. The monitor has reached its work on another branch.
+    Overtaken,
     /// It is near, with at least the work that the monitor had when it asked.
     Current,
     /// It lacks only blocks that may still be on their way.
@@ -111,6 +113,9 @@ impl RecentChain {
         let is_late = work < self.get_work_at(due_time);
         match is_near {
             _ if work > self.get_work() => Position::Ahead,
+            true if work > self.get_work_at(earliest_time) && !self.contains_block(&name_tip(claim)) => {
+                Position::Overtaken
+            }
             true if work >= self.get_work_at(earliest_time) => Position::Current,
             true if is_late => Position::Behind,
             false if is_late || self.jump_time < due_time => Position::Distant,

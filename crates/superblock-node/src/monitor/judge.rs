@@ -324,7 +324,7 @@ impl Judge {
             _ if !claim.is_ready => Some(Cause::Unready),
             Position::Behind => Some(Cause::Behind),
             Position::Distant => Some(Cause::OtherChain),
-            Position::Ahead | Position::Current | Position::Propagating => None,
+            Position::Ahead | Position::Overtaken | Position::Current | Position::Propagating => None,
         }
     }
 
@@ -362,7 +362,8 @@ impl Judge {
             }
             Some((claim, details, position, cause)) => {
                 (peer.answer_times[carrier as usize], peer.list_version) = (now, Some(details.list_version));
-                peer.ahead_since = (position == Position::Ahead).then(|| peer.ahead_since.unwrap_or(now));
+                peer.ahead_since = matches!(position, Position::Ahead | Position::Overtaken)
+                    .then(|| peer.ahead_since.unwrap_or(now));
                 match position {
                     Position::Ahead => peer.add_heavier_claim(&claim, start_time, false, now),
                     Position::Current => peer.current_time = now,

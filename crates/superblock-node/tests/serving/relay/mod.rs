@@ -1,5 +1,6 @@
 //! Relayed claims. A relay that its own list lacks sends no probes, so its requests can be counted.
 
+mod attestations;
 mod failures;
 mod links;
 mod mock_machine;

@@ -1,0 +1,100 @@
+//! Relayed attestations, and the priority of monitors and entries.
+
+use futures_util::future::join_all;
+use superblock_wire::{
+    MAXIMUM_MONITOR_COUNT, RelayedAttestations, Request, Response, Roles, datagram::DatagramReply,
+};
+
+use super::*;
+
+/// Returns once each of `nodes` has adopted a list with these roles.
+async fn set_roles(nodes: &[&Fixture], monitors: &[&PeerAddress], entries: &[&PeerAddress]) {
+    let [monitors, entries] =
+        [monitors, entries].map(|addresses| Vec::from_iter(addresses.iter().copied().cloned()));
+    for node in nodes {
+        let expected_count = monitors.len() - usize::from(monitors.contains(&node.address));
+        let roles = Roles { monitors: monitors.clone(), entries: entries.clone() };
+        node.node
+            .peer_list()
+            .set_configured_peers(&NetworkFile { roles, ..NetworkFile::new(node.consensus.clone()) }, &[]);
+        wait_until(async || {
+            node.read_metric("superblock_relay_monitors").await as usize == expected_count
+                && (node.get_http("/v1/peers").await.status() == 200) == monitors.contains(&node.address)
+        })
+        .await;
+    }
+}
+
+/// Returns the positions of the attestations in `reply`, and checks that each verifies.
+fn verify_attestations(
+    relay: &Fixture,
+    monitors: &[&PeerAddress],
+    request: &RelayRequest,
+    reply: &RelayedAttestations,
+) -> Vec<usize> {
+    let (hash, root) = (relay.consensus.genesis().hash, reply.compute_root(&request.nonce).unwrap());
+    let verify_attestation = |(position, signed): (usize, &superblock_wire::SignedAttestation)| {
+        let PeerAddress { key, signing_key, .. } = monitors[position];
+        // A monitor that hears no peer is not ready.
+        assert!(!signed.verify(&hash, key, &signing_key.unwrap(), &root).unwrap().claim.is_ready);
+        position
+    };
+    reply.list_attestations().map(verify_attestation).collect()
+}
+
+async fn fetch_attestations(relay: &Fixture, monitors: &[&PeerAddress]) -> Vec<usize> {
+    let (client, request) = (Client::connect(relay).await, create_request(monitors));
+    client.socket.send(&DatagramRequest::Hello { tag: TAG }.encode()).await.unwrap();
+    let reply = DatagramReply::decode(&client.receive_datagram().await);
+    let Some(DatagramReply::Hello { cookie, .. }) = reply else { panic!("{reply:?}") };
+    let body =
+        client.request_body(DatagramRequest::Attest { tag: TAG, cookie, request: request.clone() }).await;
+    verify_attestations(relay, monitors, &request, &decode(&body.unwrap()).unwrap())
+}
+
+#[tokio::test]
+async fn attestations_are_relayed_on_both_carriers_and_a_monitor_relays_no_claim() {
+    let [relay, monitor] = [(); 2].map(|()| Fixture::start(create_relay_limits()));
+    set_roles(&[&relay, &monitor], &[&monitor.address], &[]).await;
+    let named = [&relay.address, &monitor.address];
+    assert_eq!(fetch_attestations(&relay, &named).await, [1]);
+    assert_eq!(fetch_attestations(&monitor, &named).await, [1]);
+    assert_eq!(fetch_presence(&relay, &named).await, [true, false]);
+    let request = create_request(&named);
+    let response = decode(&relay.connect(&Request::Attest(request.clone())).await.unwrap().1).unwrap();
+    let Response::Attestations(reply) = response else { panic!("{response:?}") };
+    assert_eq!(verify_attestations(&relay, &named, &request, &reply), [1]);
+    assert!(
+        relay
+            .connect(&Request::Attest(create_request(&[&monitor.address; MAXIMUM_MONITOR_COUNT + 1])))
+            .await
+            .is_err()
+    );
+}
+
+#[tokio::test]
+async fn a_batch_asks_a_monitor_once_and_an_entry_gets_a_link() {
+    let [entry, monitor] = [(); 2].map(|()| Fixture::start(create_relay_limits()));
+    set_roles(&[&entry, &monitor], &[&monitor.address], &[&entry.address]).await;
+    let named = [&monitor.address];
+    assert_eq!(join_all((0..50).map(|_| fetch_attestations(&entry, &named))).await, [[0]; 50]);
+    let mut request_count = entry.read_counter("relay_sent_requests").await;
+    for name in ["relay_probes", "relay_retransmissions", "relay_batches"] {
+        request_count = request_count.saturating_sub(entry.read_counter(name).await);
+    }
+    assert_eq!((request_count, entry.read_counter("relay_forwarded_attestations").await), (0, 50));
+    wait_until(async || monitor.read_counter("relay_served_requests").await > 0).await;
+}
+
+#[tokio::test]
+async fn a_batch_does_not_wait_for_an_unresponsive_monitor() {
+    let [relay, monitor] = [(); 2].map(|()| Fixture::start(create_limits()));
+    let named = [&monitor.address];
+    // The node gives no attestation until its own list names it.
+    set_roles(&[&relay], &named, &[]).await;
+    assert!(fetch_attestations(&relay, &named).await.is_empty());
+    wait_until(async || relay.read_metric("superblock_relay_unresponsive_monitors").await == 1.0).await;
+    set_roles(&[&monitor], &named, &[]).await;
+    assert!(fetch_attestations(&relay, &named).await.is_empty());
+    wait_until(async || fetch_attestations(&relay, &named).await == [0]).await;
+}
