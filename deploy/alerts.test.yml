@@ -27,8 +27,39 @@ tests:
       - { series: 'superblock_listed{instance="miner"}', values: 0x180 }
       - { series: 'superblock_relay_peers{instance="miner"}', values: 24x180 }
       - { series: 'superblock_relay_served_requests_total{instance="miner"}', values: 0x180 }
+      - { series: superblock_relay_monitors, values: 3x180 }
+      - { series: superblock_relay_unresponsive_monitors, values: 0x180 }
+      - { series: 'superblock_monitor_ready{instance="first"}', values: 1x180 }
+      - { series: 'superblock_monitor_ready{instance="second"}', values: 1x180 }
+      - { series: 'superblock_monitor_listed_peers{instance="first"}', values: 24x180 }
+      - { series: 'superblock_relay_monitors{job="without monitors"}', values: 0x180 }
     promql_expr_test:
       - { expr: "count_over_time(ALERTS[3h])", eval_time: 3h, exp_samples: [] }
+
+  - name: monitors and their marks raise alerts, but one restart of a peer does not
+    interval: 1m
+    input_series:
+      - { series: 'superblock_relay_monitors{job="one left"}', values: 3x40 }
+      - { series: 'superblock_relay_unresponsive_monitors{job="one left"}', values: 1x40 }
+      - { series: 'superblock_monitor_ready{job="one left",instance="ready"}', values: 1x40 }
+      - { series: 'superblock_monitor_ready{job="one left",instance="unready"}', values: 0x40 }
+      - { series: 'superblock_relay_monitors{job="none left"}', values: 3x40 }
+      - { series: 'superblock_monitor_listed_peers{job="marks"}', values: 5x40 }
+      - { series: 'superblock_monitor_mark{job="marks",peer="staller",status="faulty",cause="unserved_claim"}', values: 1x40 }
+      - { series: 'superblock_monitor_mark{job="marks",peer="dead",status="down",cause="silent_udp"}', values: 1x20 stale }
+      - { series: 'superblock_monitor_mark{job="marks",peer="dead",status="down",cause="silent_tcp"}', values: _x20 1x20 }
+      - { series: 'superblock_monitor_mark{job="marks",peer="restarted",status="down",cause="unready"}', values: _x34 1 0 }
+    promql_expr_test:
+      - expr: sum by (alertname, job, peer) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="SuperblockMonitorUnresponsive",job="one left"}', value: 1 }
+          - { labels: '{alertname="SuperblockMonitorNotReady",job="one left"}', value: 1 }
+          - { labels: '{alertname="SuperblockUnattested",job="one left"}', value: 1 }
+          - { labels: '{alertname="SuperblockUnattested",job="none left"}', value: 1 }
+          - { labels: '{alertname="SuperblockFaultyPeer",job="marks",peer="staller"}', value: 1 }
+          - { labels: '{alertname="SuperblockPeerDown",job="marks",peer="dead"}', value: 1 }
+          - { labels: '{alertname="SuperblockManyPeersFail",job="marks"}', value: 1 }
 
   - name: each symptom raises its alert, except the unreadiness of a draining node
     interval: 1m

@@ -109,6 +109,48 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} listed peers do not answer by UDP. The status pages name them." }
 
+      # Every node sees the same dead monitor too.
+      - alert: SuperblockMonitorUnresponsive
+        expr: >
+          max by (job) (superblock_relay_unresponsive_monitors
+          unless superblock_relay_unresponsive_peers > superblock_relay_peers / 2) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} listed monitors do not answer by UDP. The status pages name them." }
+
+      - alert: SuperblockMonitorNotReady
+        expr: avg_over_time(superblock_monitor_ready[5m]) < 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} does not attest: its node is not ready, or it hears at most half of the peers." }
+
+      # This needs the metrics of every monitor, and of one peer or entry for their number.
+      - alert: SuperblockUnattested
+        expr: >
+          2 * (sum by (job) (superblock_monitor_ready) or 0 * max by (job) (superblock_relay_monitors))
+          <= (max by (job) (superblock_relay_monitors) > 0)
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "Most monitors are not ready, so each wallet that draws a silent peer refuses." }
+
+      - alert: SuperblockFaultyPeer
+        expr: count by (job, peer) (superblock_monitor_mark{status="faulty"})
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} monitors mark the peer {{ $labels.peer }} as faulty." }
+
+      - alert: SuperblockPeerDown
+        expr: count by (job, peer) (superblock_monitor_mark{status="down"})
+        for: 30m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} monitors mark the peer {{ $labels.peer }} as down." }
+
+      # A wallet leaves out at most two fifths of the list.
+      - alert: SuperblockManyPeersFail
+        expr: sum without (peer, status, cause) (superblock_monitor_mark) > superblock_monitor_listed_peers / 3
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} sees {{ $value }} failing peers, over a third of the list." }
+
       - alert: SuperblockInvalidClaims
         expr: increase(superblock_relay_invalid_claims_total[5m]) > 0
         for: 10m

@@ -192,6 +192,13 @@ async fn staller_stays_faulty_after_a_restart_of_the_monitor_and_a_change_of_its
     network.mock.behavior.lock().prover = build_prover(&extend_chain(&network.chain, 5));
     let expected = ("faulty", &["unserved_claim"][..]);
     let row = wait_for_status(&network.monitors[0], &network.mock.address, expected).await;
+    let labels = format!("peer=\"{}\",status=\"faulty\",cause=\"unserved_claim\"", network.mock.address.key);
+    assert!(
+        fetch_text(&network.monitors[0], "/metrics")
+            .await
+            .1
+            .contains(&format!("superblock_monitor_mark{{{labels}}}"))
+    );
     network.mock.behavior.lock().prover = build_prover(&network.chain);
     let path = network.monitors[0].setup.config.data_directory.join("monitor-marks.json");
     wait_for("the mark is saved", async || {
