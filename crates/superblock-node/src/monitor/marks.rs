@@ -49,6 +49,11 @@ pub(crate) enum Cause {
 }
 
 impl Cause {
+    /// Returns whether a wallet that draws such a peer refuses. The other causes delay it.
+    pub fn blocks_wallets(self) -> bool {
+        matches!(self, Self::UnservedClaim | Self::UnservedKnownTip)
+    }
+
     pub fn get_code(self) -> &'static str {
         match self {
             Self::SilentUdp => "silent_udp",
@@ -140,8 +145,7 @@ impl Series {
     }
 
     fn remove_expired(&mut self, now: Duration) -> bool {
-        self.end_time = self.mark.filter(|mark| now >= mark.until).map_or(self.end_time, |_| now);
-        self.mark.take_if(|mark| now >= mark.until).is_some()
+        self.mark.take_if(|mark| now >= mark.until).map(|mark| self.end_time = mark.until).is_some()
     }
 
     /// Bounds the values of a file, which may be from a time of a wrong clock.

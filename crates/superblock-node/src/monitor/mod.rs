@@ -53,6 +53,7 @@ pub(crate) use self::{
     driver::run_monitor,
     file::MarkFile,
     judge::PeerReport,
+    marks::Status,
     metrics::{MonitorCollector, MonitorMetrics},
 };
 use crate::{clock::read_system_time, peer_list::ActiveList};
@@ -71,6 +72,7 @@ pub(crate) enum Sender {
 pub(crate) struct MonitorReport {
     /// Whether the attestations are ready.
     pub is_ready: bool,
+    pub marks: Marks,
     /// Each listed peer with its first address.
     pub peers: Vec<(PeerAddress, PeerReport)>,
 }
@@ -204,7 +206,7 @@ impl Monitor {
         let add_address =
             |report: PeerReport| Some((state.peers.get(&shorten_key(&report.key))?.clone(), report));
         let peers = state.judge.list_reports(now).into_iter().filter_map(add_address).collect();
-        Some(MonitorReport { is_ready: state.judge.is_ready(now), peers })
+        Some(MonitorReport { is_ready: state.judge.is_ready(now), marks: state.marks.clone(), peers })
     }
 
     fn list_histories(&self) -> BTreeMap<PublicKey, MarkHistory> {

@@ -299,7 +299,7 @@ impl ServerMetrics {
     }
 
     pub(super) fn record_list_status(&self, status: ListStatus) {
-        self.0.is_listed.set(status.has_local_key.into());
+        self.0.is_listed.set(status.local_role.is_some().into());
         *self.0.list_status.lock() = status;
     }
 

@@ -67,8 +67,7 @@ pub use self::{
 };
 pub(crate) use self::{
     metrics::RequestCounts,
-    monitor::ListStatus,
-    relay::{ListedMachine, ListedMachines},
+    relay::{ListStatus, ListedKey, ListedMachine, ListedMachines},
 };
 use crate::{
     NodeHandle,

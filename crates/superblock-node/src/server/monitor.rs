@@ -6,31 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use superblock_wire::{PeerAddress, PublicKey};
-
 use super::{Server, metrics::Event};
 
 const MONITOR_INTERVAL: Duration = Duration::from_millis(500);
 /// A timer can be this late on a machine with idle cores.
 const TIMER_TOLERANCE: Duration = Duration::from_millis(10);
-
-/// The peers that wallets ask, as the relay knows them.
-#[derive(Clone, Default)]
-pub(crate) struct ListStatus {
-    /// `None` until the server has started.
-    pub local_key: Option<PublicKey>,
-    pub has_local_key: bool,
-    /// The first address of each other peer, with whether it answers by UDP, or `None` if it is not probed.
-    pub peers: Vec<(PeerAddress, Option<bool>)>,
-    /// The same for the monitors.
-    pub monitors: Vec<(PeerAddress, Option<bool>)>,
-}
-
-impl ListStatus {
-    pub fn count_peers(&self, is_responsive: Option<bool>) -> usize {
-        self.peers.iter().filter(|peer| peer.1 == is_responsive).count()
-    }
-}
 
 /// Returns the wrapping count of packets that the full buffer, the full backlog or the filter of `socket` dropped.
 #[cfg(target_os = "linux")]
@@ -88,7 +68,8 @@ pub(super) async fn monitor_server(server: Arc<Server>, datagram_socket: OwnedFd
             .metrics
             .record_events(Event::DroppedSyn, listener_drops.take_count() * usize::from(is_limited));
         server.metrics.clients().remove_expired(Instant::now());
-        server.metrics.record_list_status(server.relay.get_list_status(server.key_pair.public_key()));
+        let (key, work) = (server.key_pair.public_key(), server.node.load_snapshot().tip().work);
+        server.metrics.record_list_status(server.relay.update_list_status(key, work));
     }
 }
 

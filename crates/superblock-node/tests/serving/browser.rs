@@ -11,9 +11,9 @@ use crate::{datagrams::Client, fixture::*, webdriver::Browser};
 
 const HAS_GREEN: &str = "[...document.querySelectorAll('main *')].some(element => element.checkVisibility()
     && getComputedStyle(element).color == 'rgb(17, 99, 41)')";
-const HAS_OVERFLOW: &str = "document.documentElement.scrollWidth > document.documentElement.clientWidth";
+pub const HAS_OVERFLOW: &str = "document.documentElement.scrollWidth > document.documentElement.clientWidth";
 
-fn set_tip_age(node: &NodeHandle, age_seconds: u64) {
+pub fn set_tip_age(node: &NodeHandle, age_seconds: u64) {
     let expected_time = node.load_snapshot().prover().sealed_tip().header.timestamp + age_seconds;
     let system_time = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     node.clock().set_offset(expected_time as i64 - system_time as i64);
@@ -79,6 +79,7 @@ async fn a_client_counts_once_and_refusals_count_as_overload() {
     assert_eq!(browser.read_text("#summary div:nth-child(2) .value"), "5");
     wait_until(async || browser.evaluate_expression("!!document.querySelector('rect.refused')") == true)
         .await;
+    browser.wait_for_text("#problems", "overload").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -113,6 +114,26 @@ async fn a_refresh_follows_a_download_and_keeps_typed_text() {
     fixture.publish_reorg(1, 6);
     browser.wait_for_text("#summary a", &(BLOCK_COUNT + 1).to_string()).await;
     assert_eq!(browser.evaluate_expression("document.querySelector('input').value"), "12");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_refresh_keeps_the_focus_and_the_selection_in_a_table_that_changes() {
+    let (fixture, browser) = open_healthy_page(create_limits());
+    browser.set_width(1280);
+    let read_state =
+        || browser.evaluate_expression("[document.activeElement.textContent, getSelection().toString()]");
+    browser.evaluate_expression(
+        "(document.querySelector('#blocks a').focus(), getSelection().selectAllChildren(document.querySelector('#blocks code')))",
+    );
+    let hash = fixture.node.load_snapshot().tip().hash;
+    let expected_state = serde_json::json!([BLOCK_COUNT.to_string(), format!("{hash:.16}")]);
+    assert_eq!(read_state(), expected_state);
+    fixture.publish_reorg(0, 0);
+    browser.wait_for_text("#blocks tbody tr:first-child", &(BLOCK_COUNT + 1).to_string()).await;
+    assert_eq!(read_state(), expected_state);
+    browser.type_text("input", "2,500\n");
+    browser.wait_for_text("#block h2", "Block 2500").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]

@@ -7,6 +7,7 @@ mod datagrams;
 mod fixture;
 mod http;
 mod limits;
+mod monitor_page;
 mod peer_list;
 mod relay;
 mod requests;

@@ -24,6 +24,16 @@ pub(in crate::http) struct BlockQuery {
     id: String,
 }
 
+/// Removes the thousands separators of a number in the form that the pages print.
+fn remove_separators(text: &str) -> String {
+    let digits = text.replace(',', "");
+    if digits.parse::<u64>().is_ok_and(|number| format_count(number) == text) {
+        digits
+    } else {
+        text.to_owned()
+    }
+}
+
 pub(in crate::http) async fn get_block_page(
     State(state): State<Arc<HttpState>>,
     query: Result<Query<BlockQuery>, QueryRejection>,
@@ -31,7 +41,7 @@ pub(in crate::http) async fn get_block_page(
     let (node, snapshot) = (&state.node, state.node.load_snapshot());
     let network_name = &snapshot.view().consensus().parameters().name;
     let result = match query {
-        Ok(query) => find_block(node, snapshot.clone(), query.id.trim()).await,
+        Ok(query) => find_block(node, snapshot.clone(), &remove_separators(query.id.trim())).await,
         Err(rejection) => Err(ApiError::new(rejection.status(), rejection.body_text())),
     };
     match result {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use maud::{Markup, html};
 use superblock_chain::ChainView;
-use superblock_wire::PeerAddress;
 
 use super::{
     format::{Severity, format_age, format_count, format_timestamp},
     peers::PeerTable,
-    traffic::{RECENT_DURATION, RecentActivity},
+    traffic::{RECENT_DURATION, RecentActivity, is_overloaded},
+    wallets::WalletOutlook,
 };
 use crate::{
     NodeHandle, Snapshot,
@@ -18,8 +18,6 @@ use crate::{
 
 /// The block intervals after which a tip is stale, as in `deploy/alerts.yml`.
 const STALE_INTERVAL_COUNT: u64 = 30;
-/// The share of refused requests from which overload is a fault and not a warning.
-const OVERLOAD_PERCENT: f64 = 5.0;
 /// The used share of the pool from which it is about to evict, as in `deploy/alerts.yml`.
 const FULL_POOL_PERCENT: i64 = 90;
 /// The recent delay of the server's timer from which the node lacks CPU time.
@@ -44,6 +42,7 @@ impl Health {
         snapshot: &Snapshot,
         peers: &PeerTable,
         list: &ListStatus,
+        outlook: &WalletOutlook,
         activity: &RecentActivity,
         now: u64,
     ) -> Self {
@@ -58,6 +57,12 @@ impl Health {
         health.check_refusals(activity.counts);
         health.check_resources(activity);
         health.check_relay(list);
+        for (severity, message) in outlook.list_findings(node.find_unready_reason(snapshot).is_none()) {
+            if severity == Severity::Fault {
+                health.raise_severity(severity, "Wallets refuse");
+            }
+            health.messages.push(message);
+        }
         if let percent @ FULL_POOL_PERCENT.. = compute_pool_percent(node) {
             health.messages.push(format!(
                 "The transaction pool is {percent}% full. A full pool evicts or refuses transactions."
@@ -97,7 +102,7 @@ impl Health {
         }
         let total_count = counts.count_answered() + refused_count;
         let percent = 100.0 * refused_count as f64 / total_count as f64;
-        if percent >= OVERLOAD_PERCENT {
+        if is_overloaded(counts) {
             self.raise_severity(Severity::Fault, "Overloaded");
         }
         let mut message = format!(
@@ -135,13 +140,6 @@ impl Health {
             self.messages.push(format!(
                 "{silent_count} of {} listed peers do not answer by UDP, so this node cannot relay their claims.",
                 list.peers.len()
-            ));
-        }
-        for (PeerAddress { host, port, .. }, _) in
-            list.monitors.iter().filter(|monitor| monitor.1 == Some(false))
-        {
-            self.messages.push(format!(
-                "The monitor at {host}:{port} does not answer, so this node cannot relay its attestations."
             ));
         }
     }

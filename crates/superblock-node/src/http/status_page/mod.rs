@@ -7,6 +7,7 @@ mod node_details;
 mod overview;
 mod peers;
 mod traffic;
+mod wallets;
 
 use axum::{
     http::header,
@@ -19,7 +20,7 @@ pub(super) use self::{blocks::get_block_page, overview::get_status_page, traffic
 /// The reload interval of a browser that does not run scripts.
 const RELOAD_SECONDS: u32 = 10;
 
-/// Returns a whole page, which replaces the children of its `main` periodically.
+/// Returns a whole page, which updates its `main` periodically.
 fn render_page(title: &str, network_name: &str, content: Markup) -> Response {
     let nonce = format!("{:032x}", rand::random::<u128>());
     let page = html! {

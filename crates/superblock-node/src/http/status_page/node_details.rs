@@ -3,21 +3,27 @@
 use maud::{Markup, html};
 use superblock_chain::ChainView;
 
-use super::format::{format_count, format_duration, render_table};
+use super::{
+    format::{format_count, format_duration, render_table},
+    wallets::WalletOutlook,
+};
 use crate::{
-    NodeHandle, Snapshot,
+    Snapshot,
     http::{HttpState, metrics::read_status_bytes},
+    peer_list::Role,
     readiness::ClearedProblem,
     server::ListStatus,
 };
 
-pub(super) fn render_cleared_problems(node: &NodeHandle) -> Markup {
-    let mut problems = Vec::from_iter(node.problems().list_cleared_problems());
+pub(super) fn render_cleared_problems(state: &HttpState) -> Markup {
+    let problems = state.node.problems().list_cleared_problems().into_iter();
+    let mut problems = Vec::from_iter(problems.map(|(problem, cleared)| (problem.get_code(), cleared)));
+    problems.extend(state.traffic.find_past_overload().map(|cleared| ("overload", cleared)));
     problems.sort_by_key(|(_, cleared)| std::cmp::Reverse(cleared.end_time));
     let rows = html! {
-        @for (problem, ClearedProblem { message, end_time, report_count }) in &problems {
-            tr {
-                td.text { (problem.get_code()) p.note { (message) } }
+        @for (code, ClearedProblem { message, end_time, report_count }) in &problems {
+            tr data-key=(code) {
+                td.text { (code) p.note { (message) } }
                 td { (format_duration(end_time.elapsed().as_secs())) " ago" }
                 td { (format_count(*report_count)) }
             }
@@ -35,7 +41,12 @@ pub(super) fn render_cleared_problems(node: &NodeHandle) -> Markup {
     }
 }
 
-pub(super) fn render_node_details(state: &HttpState, snapshot: &Snapshot, list: &ListStatus) -> Markup {
+pub(super) fn render_node_details(
+    state: &HttpState,
+    snapshot: &Snapshot,
+    list: &ListStatus,
+    outlook: &WalletOutlook,
+) -> Markup {
     let node = &state.node;
     html! {
         section #node {
@@ -50,8 +61,12 @@ pub(super) fn render_node_details(state: &HttpState, snapshot: &Snapshot, list: 
                 dt { "Wallets' peer list" }
                 dd #list {
                     @match node.peer_list().get_version() { 0 => "Not signed. ", version => { "Version " (version) ". " } }
-                    @if list.has_local_key {
-                        "It has this node. Of its other keys, " (list.count_peers(Some(true))) " of " (list.peers.len()) " answer by UDP."
+                    @if let Some(role) = list.local_role {
+                        "It has this node as " (match role { Role::Peer => "a peer", Role::Monitor => "a monitor", Role::Entry => "an entry" })
+                        ". Of its other peers, " (list.count_peers(Some(true))) " of " (list.peers.len()) " answer by UDP."
+                        @if outlook.count_monitors() > 0 {
+                            " Of its monitors, " (outlook.count_ready_monitors()) " of " (outlook.count_monitors()) " are ready."
+                        }
                     } @else if list.local_key.is_some() {
                         span.warning { "It lacks this node's key, so wallets with that list do not ask this node." }
                     }

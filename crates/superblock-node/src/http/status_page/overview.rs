@@ -13,6 +13,7 @@ use super::{
     node_details::{render_cleared_problems, render_node_details},
     peers::PeerTable,
     render_page,
+    wallets::WalletOutlook,
 };
 use crate::{
     Reorg,
@@ -30,8 +31,10 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
     let now = node.clock().read_time().as_secs();
     let (list, activity) = (state.server_metrics.get_list_status(), state.traffic.measure_recent_activity());
     let counts = activity.counts;
-    let peers = PeerTable::new(node, &list, tip, now);
-    let health = Health::assess_node(node, &snapshot, &peers, &list, &activity, now);
+    let report = node.monitor().create_report();
+    let (peers, outlook) =
+        (PeerTable::new(node, &list, tip, now), WalletOutlook::new(&list, report.as_ref()));
+    let health = Health::assess_node(node, &snapshot, &peers, &list, &outlook, &activity, now);
     let (refused_count, queued_count) =
         (counts.count_unanswered(), node.metrics().pool_transaction_count.get());
     let figures = [
@@ -41,7 +44,8 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
             html! { "mined " (render_age(proof.tip().header.timestamp, now)) },
         ),
         (
-            "Clients, last minute",
+            // A wallet does not tell any node whether it has verified a tip.
+            "Wallets that asked, last minute",
             html! { (format_count(counts.client_count)) },
             html! { span.fault[refused_count > 0] { (format_count(refused_count)) " requests refused" } },
         ),
@@ -59,11 +63,11 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
         }
         (state.traffic.render_section(counts))
         (render_recent_blocks(proof, now))
-        (peers.render_section())
-        (render_cleared_problems(node))
+        (peers.render_section(&outlook, now))
+        (render_cleared_problems(&state))
         (render_reorgs(&node.list_reorgs(), now))
         (render_proof(proof))
-        (render_node_details(&state, &snapshot, &list))
+        (render_node_details(&state, &snapshot, &list, &outlook))
     };
     render_page(&health.headline, &consensus.parameters().name, content)
 }
@@ -73,7 +77,7 @@ fn render_recent_blocks(proof: &Proof, now: u64) -> Markup {
     let heights = (0..=proof.tip().header.height).rev().take(RECENT_BLOCK_COUNT);
     let rows = html! {
         @for block in heights.map_while(|height| proof.find_header(height)) {
-            tr {
+            tr data-key=(block.hash) {
                 td { (render_block_link(block.header.height, block.hash)) }
                 td { (render_short_hash(block.hash)) }
                 td { (block.level) }
@@ -87,7 +91,7 @@ fn render_recent_blocks(proof: &Proof, now: u64) -> Markup {
 fn render_reorgs(reorgs: &[Reorg], now: u64) -> Markup {
     let rows = html! {
         @for Reorg { timestamp, depth, fork_height, old_tip, new_tip } in reorgs {
-            tr {
+            tr data-key=(new_tip.hash) {
                 td { (render_age(*timestamp, now)) }
                 td { (depth) }
                 td { a href={ "block?id=" (fork_height) } { (fork_height) } }

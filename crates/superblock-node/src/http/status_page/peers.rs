@@ -1,25 +1,36 @@
-//! The table of peers: one row per node, whatever its connections.
+//! The table of peers: one row per node, whatever its connections, and one for each listed peer.
 
 use std::cmp::{Ordering, Reverse};
 
 use maud::{Markup, html};
 use superblock_chain::BlockReference;
+use superblock_wire::PublicKey;
 
-use super::format::{Severity, format_age, render_short_hash, render_table};
+use super::{
+    format::{Severity, format_age, format_duration, render_short_hash, render_table},
+    wallets::WalletOutlook,
+};
 use crate::{
     NodeHandle,
     lost_peers::{LostPeer, PeerIdentity},
+    monitor::Status,
     peer::{Peer, protocol::SyncStatus},
     server::ListStatus,
 };
 
 /// A node with enough peers stops retrying an address, so an older failure says nothing about it.
 const FAILURE_LIFETIME_SECONDS: u64 = 300;
+/// The states of a peer without a claim.
+const UNREACHABLE: &str = "unreachable";
+const DISCONNECTED: &str = "disconnected";
+const NOT_PROBED: &str = "not probed";
 
 struct PeerRow {
     identity: PeerIdentity,
-    /// The direction and the claimed tip, if the peer is connected.
-    connection: Option<(&'static str, BlockReference)>,
+    /// The direction, if the peer is connected.
+    connection: Option<&'static str>,
+    tip: Option<BlockReference>,
+    is_listed: bool,
     /// Whether it answers the relay's probes, if it gets any.
     is_responsive: Option<bool>,
     severity: Severity,
@@ -45,12 +56,22 @@ fn describe_difference(tip: BlockReference, local_tip: BlockReference) -> Option
 
 fn describe_peer(peer: &Peer, direction: &'static str, local_tip: BlockReference) -> PeerRow {
     let announcement = peer.announcement.borrow();
-    let (tip, is_ready) = (announcement.tip, announcement.status == SyncStatus::Ready);
+    let claim = (announcement.tip, announcement.status == SyncStatus::Ready);
+    PeerRow { connection: Some(direction), ..describe_claim(peer.into(), claim, local_tip) }
+}
+
+fn describe_claim(
+    identity: PeerIdentity,
+    (tip, is_ready): (BlockReference, bool),
+    local_tip: BlockReference,
+) -> PeerRow {
     let difference = describe_difference(tip, local_tip);
     let defects = Vec::from_iter(difference.into_iter().chain((!is_ready).then(|| "not ready".to_owned())));
     PeerRow {
-        identity: peer.into(),
-        connection: Some((direction, tip)),
+        identity,
+        connection: None,
+        tip: Some(tip),
+        is_listed: false,
         is_responsive: None,
         severity: if defects.is_empty() { Severity::Healthy } else { Severity::Warning },
         state: if defects.is_empty() { "in sync".to_owned() } else { defects.join(", ") },
@@ -74,8 +95,17 @@ fn describe_connections(node: &NodeHandle, local_tip: BlockReference) -> Vec<Pee
 
 fn describe_unconnected_peer(identity: PeerIdentity, is_unreachable: bool, details: String) -> PeerRow {
     let (severity, state) =
-        if is_unreachable { (Severity::Fault, "unreachable") } else { (Severity::Warning, "disconnected") };
-    PeerRow { identity, connection: None, is_responsive: None, severity, state: state.to_owned(), details }
+        if is_unreachable { (Severity::Fault, UNREACHABLE) } else { (Severity::Warning, DISCONNECTED) };
+    PeerRow {
+        identity,
+        connection: None,
+        tip: None,
+        is_listed: false,
+        is_responsive: None,
+        severity,
+        state: state.to_owned(),
+        details,
+    }
 }
 
 fn describe_loss(LostPeer { disconnection_time, failure_time, cause, .. }: &LostPeer, now: u64) -> String {
@@ -85,15 +115,26 @@ fn describe_loss(LostPeer { disconnection_time, failure_time, cause, .. }: &Lost
     format!("{}: {cause}", Vec::from_iter(events).join(", "))
 }
 
+/// A monitor shows its own mark, and any other node that of the monitors' majority.
+fn render_mark(outlook: &WalletOutlook, key: &PublicKey) -> Markup {
+    let status =
+        outlook.find_report(key).map_or_else(|| outlook.get_majority_status(key), |report| report.status);
+    match status {
+        Status::Healthy => html! { span.optional { "none" } },
+        Status::Down => html! { span.warning { "down" } },
+        Status::Faulty => html! { span.fault { "faulty" } },
+    }
+}
+
 impl PeerTable {
     pub fn new(node: &NodeHandle, list: &ListStatus, local_tip: BlockReference, now: u64) -> Self {
         let (mut rows, mut unreachable_seed_count) = (describe_connections(node, local_tip), 0);
         let has_row = |rows: &[PeerRow], identity: &PeerIdentity| {
             rows.iter().any(|row| row.identity.is_same_node(identity))
         };
-        let is_responsive = |identity: &PeerIdentity| {
-            list.peers.iter().find(|(address, _)| Some(address.key) == identity.key)?.1
-        };
+        let find_listed =
+            |identity: &PeerIdentity| list.peers.iter().find(|peer| Some(peer.address.key) == identity.key);
+        let is_responsive = |identity: &PeerIdentity| find_listed(identity)?.is_responsive;
         let mut lost_peers = node.lock_lost_peers().list_peers(now);
         lost_peers.sort_by_key(|peer| peer.identity.key.is_none());
         for peer in lost_peers {
@@ -108,13 +149,26 @@ impl PeerTable {
                 rows.push(describe_unconnected_peer(peer.identity, is_unreachable, details));
             }
         }
-        for (address, _) in list.peers.iter().filter(|peer| peer.1 == Some(false)) {
-            if !has_row(&rows, &address.into()) {
-                let details = "listed for wallets, but its probes by UDP time out".to_owned();
-                rows.push(describe_unconnected_peer(address.into(), true, details));
+        for peer in &list.peers {
+            let identity = PeerIdentity::from(&peer.address);
+            if rows.iter().any(|row| row.identity.key == identity.key) {
+                continue;
             }
+            rows.push(match (peer.claim, peer.is_responsive) {
+                (Some(claim), _) => describe_claim(identity, claim, local_tip),
+                (None, Some(false)) => {
+                    describe_unconnected_peer(identity, true, "its probes by UDP time out".to_owned())
+                }
+                (None, _) => PeerRow {
+                    state: NOT_PROBED.to_owned(),
+                    ..describe_unconnected_peer(identity, false, String::new())
+                },
+            });
         }
-        rows.iter_mut().for_each(|row| row.is_responsive = is_responsive(&row.identity));
+        for row in &mut rows {
+            (row.is_listed, row.is_responsive) =
+                (find_listed(&row.identity).is_some(), is_responsive(&row.identity));
+        }
         rows.sort_by_cached_key(|PeerRow { identity, severity, connection, .. }| {
             (
                 Reverse(*severity == Severity::Fault),
@@ -131,36 +185,52 @@ impl PeerTable {
     }
 
     pub fn render_counts(&self) -> Markup {
-        let count_rows = |severity| self.rows.iter().filter(|row| row.severity == severity).count();
-        let unreachable_count = count_rows(Severity::Fault);
-        let disconnected_count = self.rows.len() - self.count_connected() - unreachable_count;
+        let count_rows = |state: &str| self.rows.iter().filter(|row| row.state == state).count();
+        let (unreachable_count, disconnected_count) = (count_rows(UNREACHABLE), count_rows(DISCONNECTED));
+        let connected_rows = self.rows.iter().filter(|row| row.connection.is_some());
         // `peer_count` of the API counts each direction.
-        let directions = self.rows.iter().filter_map(|row| Some(row.connection?.0));
-        let connection_count =
-            self.count_connected() + directions.filter(|direction| *direction == "both").count();
+        let connection_count = self.count_connected()
+            + connected_rows.clone().filter(|row| row.connection == Some("both")).count();
         html! {
-            (count_rows(Severity::Healthy)) " in sync"
+            (connected_rows.filter(|row| row.severity == Severity::Healthy).count()) " in sync"
             @if unreachable_count > 0 { ", " span.fault { (unreachable_count) " unreachable" } }
             @if disconnected_count > 0 { ", " span.warning { (disconnected_count) " disconnected" } }
             @if connection_count > self.count_connected() { ", " (connection_count) " connections" }
         }
     }
 
-    pub fn render_section(&self) -> Markup {
+    pub fn render_section(&self, outlook: &WalletOutlook, now: u64) -> Markup {
+        let has_marks = outlook.count_monitors() > 0;
+        let columns = ["Address", "Key", "TCP", "Claimed tip", "UDP"]
+            .into_iter()
+            .chain(has_marks.then_some("Mark"))
+            .chain(["State"]);
         let rows = html! {
-            @for PeerRow { identity, connection, is_responsive, severity, state, details } in &self.rows {
-                tr {
+            @for PeerRow { identity, connection, tip, is_listed, is_responsive, severity, state, details } in &self.rows {
+                @let report = identity.key.and_then(|key| outlook.find_report(&key));
+                tr data-key={ (identity.host) ":" (identity.port) } {
                     td.address { span { (identity.host) } span.port { ":" (identity.port) } }
                     td.optional { @if let Some(key) = identity.key { code title=(key) { (format!("{key:.12}")) } } }
-                    td { @if let Some((direction, _)) = connection { (direction) } }
-                    td { @if let Some((_, tip)) = connection { (tip.height) " " span.optional { (render_short_hash(tip.hash)) } } }
+                    td { @if let Some(direction) = connection { (direction) } }
+                    td { @if let Some(tip) = tip { (tip.height) " " span.optional { (render_short_hash(tip.hash)) } } }
                     @match is_responsive {
                         Some(true) => td.optional { "answers" },
                         Some(false) if connection.is_some() => td.warning { span.narrow { "UDP " } "times out" },
                         Some(false) => td.optional { "times out" },
                         None => td {},
                     }
-                    td.text { span.(severity.get_class()) { (state) } " " span.note { (details) } }
+                    @if has_marks { td.mark { @if let Some(key) = identity.key.filter(|_| *is_listed) { (render_mark(outlook, &key)) } } }
+                    td.text {
+                        span.(severity.get_class()) { (state) } " " span.note { (details) }
+                        @if let Some(mark) = report.and_then(|report| report.mark) {
+                            p.note {
+                                "Marked " (format_age(mark.since.as_secs().min(now), now)) " because " (mark.cause) "."
+                                @if report.is_some_and(|report| !report.is_failing) {
+                                    " That has stopped, and the mark ends in " (format_duration(mark.until.as_secs().saturating_sub(now))) "."
+                                }
+                            }
+                        }
+                    }
                 }
             }
         };
@@ -170,7 +240,7 @@ impl PeerTable {
                 @if self.rows.is_empty() {
                     p.note { "No peer is connected." }
                 } @else {
-                    (render_table(&["Address", "Key", "TCP", "Claimed tip", "UDP", "State"], rows))
+                    (render_table(&Vec::from_iter(columns), rows))
                 }
             }
         }

@@ -16,11 +16,57 @@ function getElement(page, selector) {
 }
 
 /**
- * @param {Document} page
- * @returns {string}
+ * @param {Node} node
+ * @returns {string} A value that is equal for two nodes that can stand for each other.
  */
-function listSectionIds(page) {
-  return Array.from(page.querySelectorAll("main > section"), (section) => section.id).join();
+function getKey(node) {
+  return node instanceof Element ? `${node.nodeName} ${node.id} ${node.getAttribute("data-key")}` : node.nodeName;
+}
+
+/**
+ * Gives `node` the contents of `source`, and keeps each descendant that `source` has too.
+ * @param {Node} node
+ * @param {Node} source
+ * @returns {void}
+ */
+function updateNode(node, source) {
+  if (node.isEqualNode(source)) return;
+  if (!(node instanceof Element && source instanceof Element)) {
+    node.nodeValue = source.nodeValue;
+    return;
+  }
+  for (const name of node.getAttributeNames()) if (!source.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of Array.from(source.attributes)) node.setAttribute(name, value);
+  const unusedChildren = Array.from(node.childNodes);
+  const children = Array.from(source.childNodes, (sourceChild) => {
+    const index = unusedChildren.findIndex((child) => getKey(child) === getKey(sourceChild));
+    const child = index < 0 ? sourceChild : unusedChildren.splice(index, 1)[0];
+    updateNode(child, sourceChild);
+    return child;
+  });
+  for (const child of unusedChildren) child.remove();
+  children.forEach((child, index) => {
+    if (node.childNodes[index] !== child) node.insertBefore(child, node.childNodes[index] ?? null);
+  });
+}
+
+/**
+ * Calls `update`. A node that moves, or whose text changes, loses the focus and the selection, so this restores them.
+ * @param {HTMLElement} root
+ * @param {() => void} update
+ * @returns {void}
+ */
+function keepSelection(root, update) {
+  const { activeElement } = document;
+  const selection = getSelection();
+  const { anchorNode, anchorOffset = 0, focusNode, focusOffset = 0 } = selection ?? {};
+  update();
+  if (activeElement instanceof HTMLElement && activeElement !== document.activeElement) activeElement.focus({ preventScroll: true });
+  if (anchorNode && focusNode && root.contains(anchorNode) && root.contains(focusNode)) {
+    /** @type {(node: Node, offset: number) => number} */
+    const clampOffset = (node, offset) => Math.min(offset, node.nodeValue?.length ?? node.childNodes.length);
+    selection?.setBaseAndExtent(anchorNode, clampOffset(anchorNode, anchorOffset), focusNode, clampOffset(focusNode, focusOffset));
+  }
 }
 
 let responseTime = new Date();
@@ -38,23 +84,14 @@ function showOutage(cause) {
     `${cause}. The values below are from ${responseTime.toLocaleString()}. This page keeps retrying.`;
 }
 
-/**
- * Unchanged sections stay, and with them the focus and the selected text.
- * @returns {Promise<void>}
- */
+/** @returns {Promise<void>} */
 async function refreshSections() {
   const response = await fetch(location.href, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
   // The page of a missing block has an error status too.
   if (!response.ok && !page.querySelector("main > #error")) throw new Error(`HTTP status ${response.status}`);
-  if (listSectionIds(page) !== listSectionIds(document)) {
-    getElement(document, "main").replaceWith(getElement(page, "main"));
-  } else {
-    for (const section of document.querySelectorAll("main > section")) {
-      const replacement = getElement(page, `#${section.id}`);
-      if (!section.isEqualNode(replacement)) section.replaceWith(replacement);
-    }
-  }
+  const main = getElement(document, "main");
+  keepSelection(main, () => updateNode(main, getElement(page, "main")));
   document.title = page.title;
   responseTime = new Date();
 }

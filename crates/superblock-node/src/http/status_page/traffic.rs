@@ -8,14 +8,33 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, sleep};
 
-use super::format::{format_count, render_table};
-use crate::server::{RequestCounts, ServerMetrics};
+use super::format::{format_count, format_duration, render_table};
+use crate::{
+    readiness::ClearedProblem,
+    server::{RequestCounts, ServerMetrics},
+};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 /// The intervals in the chart.
 const INTERVAL_COUNT: usize = 120;
 /// The period of the rates and of the check for overload.
 pub(super) const RECENT_DURATION: Duration = Duration::from_secs(60);
+/// The share of refused requests from which overload is a fault and not a warning.
+const OVERLOAD_PERCENT: u64 = 5;
+
+pub(super) fn is_overloaded(counts: RequestCounts) -> bool {
+    let refused_count = counts.count_unanswered();
+    refused_count > 0 && 100 * refused_count >= OVERLOAD_PERCENT * (counts.count_answered() + refused_count)
+}
+
+/// Consecutive overloaded intervals.
+#[derive(Clone, Copy)]
+struct Overload {
+    start: Sample,
+    end: Sample,
+    /// The overloads since the node started, this one included.
+    count: u64,
+}
 
 #[derive(Clone, Copy)]
 struct Sample {
@@ -59,11 +78,17 @@ pub(in crate::http) struct TrafficHistory {
     pool_refusals: Counter,
     /// Oldest first, and never empty.
     samples: Mutex<VecDeque<Sample>>,
+    last_overload: Mutex<Option<Overload>>,
 }
 
 impl TrafficHistory {
     pub fn new(metrics: ServerMetrics, pool_refusals: Counter) -> Self {
-        Self { samples: Mutex::new([take_sample(&metrics, &pool_refusals)].into()), metrics, pool_refusals }
+        Self {
+            samples: Mutex::new([take_sample(&metrics, &pool_refusals)].into()),
+            last_overload: Mutex::default(),
+            metrics,
+            pool_refusals,
+        }
     }
 
     /// Samples the counters until the future is dropped.
@@ -71,11 +96,35 @@ impl TrafficHistory {
         loop {
             sleep(SAMPLE_INTERVAL).await;
             let mut samples = self.samples.lock();
-            samples.push_back(take_sample(&self.metrics, &self.pool_refusals));
+            let (start, end) = (samples[samples.len() - 1], take_sample(&self.metrics, &self.pool_refusals));
+            if is_overloaded(end.counts - start.counts) {
+                let overload = &mut *self.last_overload.lock();
+                *overload = Some(match *overload {
+                    Some(last) if last.end.time == start.time => Overload { end, ..last },
+                    last => Overload { start, end, count: last.map_or(1, |last| last.count + 1) },
+                });
+            }
+            samples.push_back(end);
             if samples.len() > INTERVAL_COUNT + 1 {
                 samples.pop_front();
             }
         }
+    }
+
+    /// Returns the last overload, unless it still lasts.
+    pub(super) fn find_past_overload(&self) -> Option<ClearedProblem> {
+        let last_time = self.samples.lock().back()?.time;
+        let Overload { start, end, count } =
+            self.last_overload.lock().filter(|overload| overload.end.time < last_time)?;
+        let (refused_count, seconds) =
+            ((end.counts - start.counts).count_unanswered(), (end.time - start.time).as_secs());
+        let total_count = format_count(refused_count + (end.counts - start.counts).count_answered());
+        let message = format!(
+            "refused {} of {total_count} requests in {}",
+            format_count(refused_count),
+            format_duration(seconds)
+        );
+        Some(ClearedProblem { message, end_time: end.time.into(), report_count: count })
     }
 
     /// Returns the start of the last [`RECENT_DURATION`], rounded up to a sample.
@@ -102,7 +151,7 @@ impl TrafficHistory {
     pub(super) fn render_section(&self, recent: RequestCounts) -> Markup {
         let total = self.metrics.count_requests();
         let rows = [
-            ("Claims by datagram", recent.claim_count, total.claim_count),
+            ("Claims and hellos by datagram", recent.claim_count, total.claim_count),
             ("Relay requests by datagram", recent.relay_count, total.relay_count),
             ("Data requests by datagram", recent.data_count, total.data_count),
             ("TCP connections", recent.connection_count, total.connection_count),

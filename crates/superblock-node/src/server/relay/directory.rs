@@ -3,16 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use superblock_wire::{
-    PublicKey,
-    relay::{KeyPrefix, shorten_key},
-};
+use superblock_wire::relay::{KeyPrefix, shorten_key};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{Relay, machine::Machine, peer::Peer};
+use super::{machine::Machine, peer::Peer};
 use crate::{
     peer_list::{ActiveList, Role},
-    server::{ListStatus, Server},
+    server::Server,
 };
 
 /// The time between two checks of the list. Each also probes at most one machine.
@@ -23,8 +20,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Directory {
     list: Arc<ActiveList>,
-    /// Whether `list` has the local key, in any role. Only then do wallets ask this node, and peers open links for it.
-    is_listed: bool,
+    /// The role of the local key in `list`. Only with one do wallets ask this node, and peers open links for it.
+    pub local_role: Option<Role>,
     /// The sorted key prefixes of `peers`.
     prefixes: Vec<u64>,
     peers: Vec<Arc<Peer>>,
@@ -35,7 +32,7 @@ impl Directory {
         &self.peers
     }
 
-    fn list_role(&self, role: Role) -> impl Iterator<Item = &Arc<Peer>> {
+    pub(super) fn list_role(&self, role: Role) -> impl Iterator<Item = &Arc<Peer>> {
         self.peers.iter().filter(move |peer| peer.role == role)
     }
 
@@ -51,23 +48,7 @@ impl Directory {
         let machines = self.peers.iter().flat_map(|peer| std::iter::repeat(peer).zip(peer.list_machines()));
         let (peer, machine) = machines.min_by_key(|(_, machine)| machine.get_request_time())?;
         let is_due = machine.get_request_time().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL);
-        (self.is_listed && is_due).then(|| (peer.clone(), machine))
-    }
-}
-
-impl Relay {
-    pub(in crate::server) fn get_list_status(&self, local_key: PublicKey) -> ListStatus {
-        let directory = self.directory.load();
-        let describe_peer = |peer: &Arc<Peer>| {
-            let has_signing_key = peer.addresses.iter().any(|address| address.signing_key.is_some());
-            (
-                peer.addresses[0].clone(),
-                (directory.is_listed && has_signing_key).then(|| peer.is_responsive()),
-            )
-        };
-        let [peers, monitors] =
-            [Role::Peer, Role::Monitor].map(|role| directory.list_role(role).map(describe_peer).collect());
-        ListStatus { local_key: Some(local_key), has_local_key: directory.is_listed, peers, monitors }
+        (self.local_role.is_some() && is_due).then(|| (peer.clone(), machine))
     }
 }
 
@@ -81,7 +62,7 @@ fn update_directory(server: &Server) {
     for (role, address) in list.list_addresses() {
         groups.entry(address.key).or_insert((role, Vec::new())).1.push(address.clone());
     }
-    let is_listed = groups.remove(&server.key_pair.public_key()).is_some();
+    let local_role = groups.remove(&server.key_pair.public_key()).map(|(role, _)| role);
     let peers = groups.into_iter().map(|(key, (role, addresses))| {
         let prefix = shorten_key(&key);
         let unchanged_peer = previous
@@ -89,13 +70,13 @@ fn update_directory(server: &Server) {
             .filter(|peer| peer.role == role && peer.addresses == addresses)
             .cloned();
         let peer = unchanged_peer.unwrap_or_else(|| Arc::new(Peer::new(server, key, role, addresses)));
-        if is_listed {
+        if local_role.is_some() {
             peer.open_machines(&server.relay);
         }
         (u64::from_be_bytes(prefix), peer)
     });
     let (prefixes, peers) = peers.unzip();
-    server.relay.directory.store(Arc::new(Directory { list, is_listed, prefixes, peers }));
+    server.relay.directory.store(Arc::new(Directory { list, local_role, prefixes, peers }));
 }
 
 /// Adopts the node's list at once. The result follows its changes, and probes idle machines, so that their links

@@ -13,6 +13,7 @@ mod peer;
 mod queue;
 mod rate_limit;
 mod statement;
+mod status;
 
 use std::{net::IpAddr, sync::Arc};
 
@@ -38,6 +39,7 @@ pub(super) use self::{directory::maintain_directory, inbound::InboundLinks, metr
 pub(crate) use self::{
     listed_machine::{ListedMachine, ListedMachines},
     statement::Statement,
+    status::{ListStatus, ListedKey},
 };
 use super::{
     Server,

@@ -8,6 +8,7 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use superblock_chain::Work;
 use superblock_net::dial;
 use superblock_wire::{
     PeerAddress, PublicKey, SigningKey,
@@ -39,6 +40,8 @@ pub(super) struct Peer {
     /// Set by [`Self::open_machines`].
     machines: OnceLock<ResolvedMachines>,
     outcomes: Mutex<Outcomes>,
+    /// The time and the work of its oldest claim that the node has not reached, for the status page.
+    pub oldest_heavier_claim: Mutex<Option<(Instant, Work)>>,
 }
 
 struct ResolvedMachines {
@@ -51,6 +54,7 @@ struct ResolvedMachines {
 struct Outcomes {
     answered: Option<Instant>,
     timed_out: Option<Instant>,
+    last_statement: Option<Statement>,
 }
 
 impl Peer {
@@ -71,6 +75,7 @@ impl Peer {
             inbound_limit: Arc::new(RateLimit::new()),
             inbound_links: Mutex::default(),
             outcomes: Mutex::default(),
+            oldest_heavier_claim: Mutex::default(),
         }
     }
 
@@ -101,6 +106,10 @@ impl Peer {
     pub(super) fn is_responsive(&self) -> bool {
         let outcomes = self.outcomes.lock();
         self.signing_key.is_some() && outcomes.answered >= outcomes.timed_out
+    }
+
+    pub(super) fn get_last_statement(&self) -> Option<Statement> {
+        self.outcomes.lock().last_statement.clone()
     }
 
     pub(super) fn list_machines(&self) -> impl Iterator<Item = Arc<Machine>> {
@@ -166,8 +175,9 @@ impl Peer {
             tokio::select! {
                 biased;
                 Some(answer) = requests.next() => {
-                    let time = &mut self.outcomes.lock().answered;
-                    *time = Some(start_time).max(*time);
+                    let outcomes = &mut *self.outcomes.lock();
+                    outcomes.answered = Some(start_time).max(outcomes.answered);
+                    outcomes.last_statement = Some(answer.1.clone());
                     return Some(answer);
                 }
                 () = sleep_until(retry_time) => machine.iter().for_each(|machine| machine.record_timeout()),

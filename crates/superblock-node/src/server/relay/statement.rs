@@ -7,6 +7,7 @@ use superblock_wire::{
 };
 
 /// A signed answer to a nonce.
+#[derive(Clone)]
 pub(crate) enum Statement {
     Claim(SignedClaim),
     Attestation(SignedAttestation),

@@ -1,0 +1,77 @@
+//! What the relay has last heard from the listed peers and monitors, for the status page.
+
+use std::{sync::Arc, time::Duration};
+
+use superblock_chain::{BlockReference, Work};
+use superblock_wire::{Marks, PeerAddress, PublicKey};
+use tokio::time::Instant;
+
+use super::{Relay, peer::Peer};
+use crate::peer_list::Role;
+
+/// A claim of more work counts as unserved if the node has not reached it in this time.
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One listed key other than the node's.
+#[derive(Clone)]
+pub(crate) struct ListedKey {
+    /// The first one.
+    pub address: PeerAddress,
+    /// Whether it answers by UDP, or `None` if it is not probed.
+    pub is_responsive: Option<bool>,
+    /// The tip and the readiness in its last answer, while it is responsive.
+    pub claim: Option<(BlockReference, bool)>,
+    /// Whether it keeps claiming work that the node does not obtain.
+    pub is_unserved: bool,
+    /// The marks of a responsive monitor whose last attestation was ready.
+    pub marks: Option<Marks>,
+}
+
+/// The machines that wallets ask.
+#[derive(Clone, Default)]
+pub(crate) struct ListStatus {
+    /// `None` until the server has started.
+    pub local_key: Option<PublicKey>,
+    pub local_role: Option<Role>,
+    pub peers: Vec<ListedKey>,
+    pub monitors: Vec<ListedKey>,
+}
+
+impl ListStatus {
+    pub fn count_peers(&self, is_responsive: Option<bool>) -> usize {
+        self.peers.iter().filter(|peer| peer.is_responsive == is_responsive).count()
+    }
+}
+
+impl Relay {
+    /// Must be called periodically, because it times the claims of more than `local_work`.
+    pub(in crate::server) fn update_list_status(&self, local_key: PublicKey, local_work: Work) -> ListStatus {
+        let (directory, now) = (self.directory.load(), Instant::now());
+        let describe_key = |peer: &Arc<Peer>| {
+            let has_signing_key = peer.addresses.iter().any(|address| address.signing_key.is_some());
+            let is_responsive =
+                (directory.local_role.is_some() && has_signing_key).then(|| peer.is_responsive());
+            let statement = peer.get_last_statement().filter(|_| is_responsive == Some(true));
+            let claim = statement.as_ref().map(|statement| statement.get_unverified_claim().0);
+            let heavier_work = claim.map(|claim| claim.tip.header.work).filter(|work| *work > local_work);
+            let oldest_claim = &mut *peer.oldest_heavier_claim.lock();
+            *oldest_claim = heavier_work
+                .map(|work| oldest_claim.filter(|(_, work)| *work > local_work).unwrap_or((now, work)));
+            let attestation = statement.as_ref().and_then(|statement| statement.as_attestation());
+            let attestation = attestation.map(|signed| signed.get_unverified_attestation());
+            ListedKey {
+                address: peer.addresses[0].clone(),
+                is_responsive,
+                claim: claim
+                    .map(|claim| (claim.tip.header.to_reference(claim.tip.compute_hash()), claim.is_ready)),
+                is_unserved: oldest_claim.is_some_and(|(time, _)| now >= time + SERVICE_TIMEOUT),
+                marks: attestation
+                    .filter(|attestation| attestation.claim.is_ready)
+                    .map(|attestation| attestation.marks.clone()),
+            }
+        };
+        let [peers, monitors] =
+            [Role::Peer, Role::Monitor].map(|role| directory.list_role(role).map(describe_key).collect());
+        ListStatus { local_key: Some(local_key), local_role: directory.local_role, peers, monitors }
+    }
+}

@@ -1,0 +1,74 @@
+//! What the status page says of listed peers and monitors. The tests need Chromium, like those of `browser`.
+
+use superblock_node::server::ServerLimits;
+use superblock_wire::{NetworkFile, Roles};
+
+use crate::{browser::*, fixture::*, webdriver::Browser};
+
+/// Returns `peer_count` peers and then the monitors. They have no peer network, so none obtains another's blocks.
+fn start_network(peer_count: usize, monitor_count: usize) -> Vec<Fixture> {
+    let nodes =
+        Vec::from_iter((0..peer_count + monitor_count).map(|_| Fixture::start(ServerLimits::default())));
+    let mut peers = Vec::from_iter(nodes.iter().map(|node| node.address.clone()));
+    let roles = Roles { monitors: peers.split_off(peer_count), entries: Vec::new() };
+    let network = NetworkFile { peers, roles, ..NetworkFile::new(nodes[0].consensus.clone()) };
+    for fixture in &nodes {
+        set_tip_age(&fixture.node, 0);
+        fixture.node.peer_list().set_configured_peers(&network, &[]);
+    }
+    nodes
+}
+
+fn name_machine(fixture: &Fixture) -> String {
+    format!("{:.12} at {}", fixture.address.key, fixture.address.to_socket_address().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_peer_shows_each_listed_peer_and_names_the_one_that_makes_wallets_refuse() {
+    let (nodes, browser) = (start_network(3, 0), Browser::start());
+    browser.open_page(nodes[0].http_address);
+    browser.wait_for_text("#peers .healthy", "in sync\nin sync").await;
+    browser.wait_for_text(".banner h2", "Healthy").await;
+    nodes[1].publish_reorg(1, 0);
+    let message = "claims more work than this node can obtain. Wallets that draw it refuse";
+    browser.wait_for_text(".banner", &format!("{} {message}", name_machine(&nodes[1]))).await;
+    assert_eq!(browser.read_text(".banner h2"), "Wallets refuse");
+    nodes.iter().step_by(2).for_each(|node| node.publish_reorg(1, 0));
+    browser.wait_for_text(".banner h2", "Healthy").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_monitor_shows_every_mark_and_a_peer_notices_its_loss() {
+    let (mut nodes, browser) = (start_network(10, 1), Browser::start());
+    let (monitor, dead_name) = (nodes.pop().unwrap(), name_machine(&nodes.pop().unwrap()));
+    nodes[1].publish_reorg(1, 0);
+    browser.set_width(1280);
+    browser.open_page(monitor.http_address);
+    let message = "is down: it claims a heavier tip and does not serve it. Wallets do not draw it";
+    browser.wait_for_text(".banner", &format!("{} {message}", name_machine(&nodes[1]))).await;
+    browser.wait_for_text(".banner", &format!("{dead_name} is down: it does not answer by")).await;
+    let expected_marks = [["down"; 2].as_slice(), &["none"; 8]].concat();
+    wait_until(async || {
+        let text = browser.read_text("#peers .mark");
+        let mut marks = Vec::from_iter(text.lines());
+        marks.sort_unstable();
+        marks == expected_marks
+    })
+    .await;
+    browser.set_width(320);
+    assert_eq!(browser.evaluate_expression(HAS_OVERFLOW), false);
+
+    browser.open_page(nodes[0].http_address);
+    browser
+        .wait_for_text(".banner", &format!("{dead_name} does not answer by UDP. Wallets do not draw it"))
+        .await;
+    let monitor_name = name_machine(&monitor);
+    drop(monitor);
+    browser.wait_for_text(".banner", &format!("The monitor {monitor_name} does not answer")).await;
+    browser
+        .wait_for_text(".banner", &format!("{dead_name} does not answer by UDP. Wallets that draw it refuse"))
+        .await;
+    assert_eq!(browser.read_text(".banner h2"), "Wallets refuse");
+}
