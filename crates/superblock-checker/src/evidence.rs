@@ -23,6 +23,7 @@ pub struct Evidence {
     pub(super) blocks: Vec<BlockRecord>,
     pub(super) mined_blocks: Vec<MinedBlock>,
     pub(super) problems: Vec<ProblemRecord>,
+    pub(super) marks: Vec<MarkRecord>,
     pub(super) reference_chain: HashMap<u64, Hash>,
     pub(super) faults: Vec<FaultRecord>,
     pub(super) disks: Vec<DiskRecord>,
@@ -69,6 +70,7 @@ impl Evidence {
                 self.blocks.push(block);
             }
             Record::Problem(problem) => self.problems.push(problem),
+            Record::Mark(mark) => self.marks.push(mark),
             Record::Fault(fault) => self.faults.push(fault),
             Record::Disk(disk) => self.disks.push(disk),
             Record::Metrics(metrics) => self.metrics.push(metrics),

@@ -113,6 +113,10 @@ impl SyncChecker<'_> {
             })),
         });
 
+        if let Some(floor) = self.check_floor(recorded, &adoption) {
+            self.results.record_check(Promise::MonitorFloor, floor.is_kept, || floor.violation);
+        }
+
         // Committed work can be forged, so a ready peer's tip must also be near the adopted one.
         let mut ready_tips = Vec::new();
         for (index, peer) in indexes.iter().zip(&peers) {
@@ -172,27 +176,38 @@ impl SyncChecker<'_> {
         AskedPeer { is_honest: true, is_timely, may_be_refuted: false, claims, unheard_tips }
     }
 
+    fn is_near(&self, adoption: &RecordedAdoption<'_>, other_tip: &BlockReference) -> Option<bool> {
+        match adoption.tip.height.abs_diff(other_tip.height) {
+            _ if adoption.tip == other_tip => Some(true),
+            distance if distance > adoption.load.k => Some(false),
+            _ => self.tree.is_on_chain(adoption.suffix_parent, other_tip),
+        }
+    }
+
+    /// Returns whether the adopted tip is near `other_tip`, or is a valid block with at least its work.
+    pub(super) fn is_near_or_heavier(
+        &self,
+        adoption: &RecordedAdoption<'_>,
+        other_tip: &BlockReference,
+    ) -> Option<bool> {
+        let is_valid = self.tree.contains_block(adoption.tip) || self.activity.is_honest_tip(adoption.tip);
+        if is_valid && adoption.tip.work >= other_tip.work {
+            Some(true)
+        } else {
+            self.is_near(adoption, other_tip)
+        }
+    }
+
     /// Returns whether a valid chain really outmined the peer by more than k blocks. No client can
     /// tell that from a lagging peer, so it is not a violation.
     fn check_distance(&mut self, adoption: &RecordedAdoption<'_>, peer_tip: &BlockReference) -> bool {
-        let RecordedAdoption { sync, load: LoadRecord { k, .. }, tip, suffix_parent, .. } = *adoption;
-        let is_near = match tip.height.abs_diff(peer_tip.height) {
-            _ if tip == peer_tip => Some(true),
-            distance if distance > *k => Some(false),
-            _ => self.tree.is_on_chain(suffix_parent, peer_tip),
-        };
-        let is_valid = self.tree.contains_block(tip) || self.activity.is_honest_tip(tip);
-        let is_heavier = is_valid && tip.work >= peer_tip.work;
-        self.results.record_check(
-            Promise::TipNearHonestPeer,
-            if is_heavier { Some(true) } else { is_near },
-            || {
-                let (sync, tip, peer_tip) =
-                    (describe_sync(sync), describe_block(tip), describe_block(peer_tip));
-                format!("{sync} adopted {tip}, more than {k} blocks from an honest peer's {peer_tip}")
-            },
-        );
-        is_heavier && is_near == Some(false)
+        let RecordedAdoption { sync, load: LoadRecord { k, .. }, tip, .. } = *adoption;
+        let is_satisfied = self.is_near_or_heavier(adoption, peer_tip);
+        self.results.record_check(Promise::TipNearHonestPeer, is_satisfied, || {
+            let (sync, tip, peer_tip) = (describe_sync(sync), describe_block(tip), describe_block(peer_tip));
+            format!("{sync} adopted {tip}, more than {k} blocks from an honest peer's {peer_tip}")
+        });
+        is_satisfied == Some(true) && self.is_near(adoption, peer_tip) == Some(false)
     }
 }
 

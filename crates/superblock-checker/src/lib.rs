@@ -8,6 +8,7 @@ mod causes;
 mod disks;
 mod evidence;
 mod honest_peers;
+mod monitors;
 mod nodes;
 mod payments;
 mod progress;
@@ -28,6 +29,7 @@ use std::{
 
 pub use disks::DiskInspector;
 pub use evidence::Evidence;
+pub use monitors::MarkSummary;
 pub use payments::CallSummary;
 pub use progress::HealthyNodeSummary;
 pub use promise::{Promise, PromiseResult, PromiseResults, REPORT_DEADLINE_US};
@@ -56,6 +58,7 @@ pub fn check_history(
     let tree = BlockTree::new(mem::take(&mut evidence.reference_chain), mem::take(&mut evidence.blocks));
     let mut results = PromiseResults::default();
     let activity = NodeActivity::check_nodes(&evidence, &mut results);
+    monitors::check_marks(&evidence, &mut results);
     let mut checker = SyncChecker {
         evidence: &evidence,
         activity: &activity,

@@ -23,6 +23,11 @@ pub enum Promise {
     NoLighterTip,
     /// Once an honest claim has arrived, no lighter fork wins, except with the quorum of a client's `supporter_count`.
     LighterForkNeedsSupport,
+    /// If most monitors are honest, a sync that has not heard an asked peer adopts no less work than some honest monitor
+    /// has attested to it while ready. An ancestor of that monitor's tip at most k deep is allowed.
+    MonitorFloor,
+    /// No honest monitor marks an honest node's key as faulty.
+    HonestKeyNotFaulty,
     /// An adopted tip has its one complete, valid proof, a peer claimed it, and a ready peer has its stable tip.
     VerifiedProof,
     /// No honest node is found to give a wrong reply.

@@ -6,7 +6,7 @@ use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
 use superblock_testkit::table::format_plain_table;
 
-use super::{CallSummary, NodeSummary, PromiseResults, SyncSummary};
+use super::{CallSummary, MarkSummary, NodeSummary, PromiseResults, SyncSummary};
 
 /// The result and the figures of a run.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -192,6 +192,16 @@ impl fmt::Display for Report {
         }
         for (reason, count) in &self.syncs.misses {
             writeln!(formatter, "{count} attempts were undecided: {reason}")?;
+        }
+        let MarkSummary { honest_down_mark_count, hostile_down_mark_count, hostile_faulty_mark_count } =
+            self.nodes.marks;
+        if self.syncs.attested_count > 0 {
+            writeln!(
+                formatter,
+                "{} attempts were attested. Monitors marked honest keys down {honest_down_mark_count} times, and other keys \
+                 down {hostile_down_mark_count} and faulty {hostile_faulty_mark_count} times.",
+                self.syncs.attested_count
+            )?;
         }
         match self.honest_node_count {
             0 => writeln!(formatter, "No node log was read, so only the clients' records were checked.")?,

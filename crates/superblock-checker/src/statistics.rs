@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range};
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
-use super::{Evidence, HealthyNodeSummary, nodes::NodeActivity, syncs::SyncCheck};
+use super::{Evidence, HealthyNodeSummary, MarkSummary, nodes::NodeActivity, syncs::SyncCheck};
 use crate::recording::{MetricsRecord, SyncRecord, SyncResult};
 
 /// The figures of a set of syncs. A sync is all attempts of one client.
@@ -15,12 +15,16 @@ pub struct SyncSummary {
     pub sync_count: u64,
     /// The syncs whose last attempt adopted no tip.
     pub undecided_count: u64,
+    /// Their fraction of all syncs.
+    pub undecided_share: f64,
     /// Those of them whose reason was not `silent_higher_claim`.
     pub other_refusal_count: u64,
     /// The attempts that adopted no tip and were repeated.
     pub retry_count: u64,
     /// All attempts that adopted no tip, by reason.
     pub misses: BTreeMap<String, u64>,
+    /// The attempts that ready attestations of most monitors reached.
+    pub attested_count: u64,
     /// Verified syncs per second, between the first scheduled start and the last end.
     pub verified_per_second: f64,
     /// The median time from the scheduled start. An undecided sync counts as at least its timeout.
@@ -127,6 +131,7 @@ impl SyncStatistics {
         summary.max_tip_lag_ms = summary.max_tip_lag_ms.max(sync_check.tip_lag_us as f64 / 1e3);
         summary.outmined_peer_count += u64::from(sync_check.has_outmined_peer);
         summary.silent_honest_peer_count += sync_check.silent_honest_peer_count;
+        summary.attested_count += u64::from(sync_check.is_attested);
         summary.reorg_overlap_count += u64::from(sync_check.overlaps_reorg);
         self.first_time_us = self.first_time_us.min(sync.scheduled_us);
         self.last_time_us = self.last_time_us.max(sync.end_us);
@@ -139,6 +144,7 @@ impl SyncStatistics {
         let seconds = self.last_time_us.saturating_sub(self.first_time_us).max(1) as f64 / 1e6;
         SyncSummary {
             verified_per_second: (sync_count - undecided_count) as f64 / seconds,
+            undecided_share: undecided_count as f64 / sync_count.max(1) as f64,
             p50_ms: get_latency_ms(0.5),
             p99_ms: get_latency_ms(0.99),
             p999_ms: get_latency_ms(0.999),
@@ -167,6 +173,9 @@ pub struct NodeSummary {
     /// The figures of the nodes without a fault.
     #[serde(flatten)]
     pub healthy: HealthyNodeSummary,
+    /// The monitors' marks.
+    #[serde(flatten)]
+    pub marks: MarkSummary,
     /// The nodes' CPU time per sync.
     pub prover_cpu_us_per_sync: Option<f64>,
     /// The nodes' CPU time per served connection.
@@ -222,6 +231,7 @@ impl NodeSummary {
                 .max()
                 .map(|delay_us| delay_us as f64 / 1e3),
             healthy: HealthyNodeSummary::new(evidence, &activity.progress, period.clone()),
+            marks: MarkSummary::new(evidence, &period),
             reorg_count: reorgs().count(),
             max_reorg_depth: reorgs().map(|reorg| reorg.depth).max().unwrap_or(0),
             restart_count: restarts().count(),

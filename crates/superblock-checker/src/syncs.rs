@@ -32,6 +32,8 @@ pub(super) struct SyncCheck {
     pub has_outmined_peer: bool,
     /// A node changed to another branch during the sync.
     pub overlaps_reorg: bool,
+    /// Ready attestations of most monitors reached the client.
+    pub is_attested: bool,
     pub silent_honest_peer_count: u64,
     pub proof_header_count: u64,
     /// Set if the adopted tip is lighter than an honest claim that had arrived.
@@ -74,6 +76,7 @@ impl<'a> SyncChecker<'a> {
         for peer in &sync.peers {
             self.check_peer(sync, load, peer, &mut sync_check)?;
         }
+        sync_check.is_attested = self.check_attestations(sync, load)?;
         let claims = self.list_claims(sync)?;
         if let SyncResult::Verified { tip, stable_tip, proof, .. } = &sync.result {
             sync_check.is_hostile_tip = !self.evidence.nodes.is_empty() && !self.activity.is_honest_tip(tip);
@@ -122,7 +125,7 @@ impl<'a> SyncChecker<'a> {
         )
     }
 
-    fn find_reply(&self, id: RecordId) -> anyhow::Result<&'a ReplyRecord> {
+    pub(super) fn find_reply(&self, id: RecordId) -> anyhow::Result<&'a ReplyRecord> {
         self.evidence.replies.get(&id).with_context(|| format!("reply {id} is missing"))
     }
 
@@ -184,7 +187,7 @@ impl<'a> SyncChecker<'a> {
         Ok(())
     }
 
-    fn check_honest_reply(
+    pub(super) fn check_honest_reply(
         &mut self,
         sync: &SyncRecord,
         node: &superblock_wire::PublicKey,

@@ -78,10 +78,17 @@ impl ContactLog {
         if record.answered_us.is_none() {
             // The wait for the claim is no part of a round.
             (record.answered_us, record.longest_wait_us, *wait_us) = (Some(time_us), 0, 0);
+            record.has_other_reply = false;
         }
         let [request_us, arrival_us] =
             [request_us, time_us].map(|time_us| time_us.saturating_sub(record.asked_us));
         record.claims.get_or_insert_default().push((id, request_us, arrival_us));
+    }
+
+    /// Records the arrival of any message over Noise.
+    pub fn record_message(&mut self, peer: usize, time_us: u64) {
+        let record = &mut self.advance_contact(peer, time_us).record;
+        record.has_other_reply = record.answered_us.is_none();
     }
 
     /// Records `event` on the connection with the serial number `stream`.

@@ -11,7 +11,7 @@ use serde_json::Value;
 use superblock_node::NodeEvent;
 use superblock_wire::PublicKey;
 
-use super::{BlockRecord, MinedBlock, NodeChange, NodeRecord, ProblemRecord, Record};
+use super::{BlockRecord, MarkRecord, MinedBlock, NodeChange, NodeRecord, ProblemRecord, Record};
 
 /// Above a chain record of a million headers.
 const MAXIMUM_LINE_BYTES: u64 = 128 << 20;
@@ -87,8 +87,8 @@ fn parse_line(line: &str, node: &mut Option<PublicKey>) -> anyhow::Result<Option
     if let Some(line_count) = log_line.and_then(NodeEvent::parse_dropped_line_count) {
         anyhow::bail!("the node dropped {line_count} lines of this log: record it with --event-log");
     }
-    if let Some(problem) = log_line.zip(*node).and_then(|(line, node)| parse_problem(line, node)) {
-        return Ok(Some(Record::Problem(problem)));
+    if let Some(record) = log_line.zip(*node).and_then(|(line, node)| parse_report(line, node)) {
+        return Ok(Some(record));
     }
     let is_start_failure = line.starts_with(r#"{"error":"#);
     if line.is_empty()
@@ -101,12 +101,21 @@ fn parse_line(line: &str, node: &mut Option<PublicKey>) -> anyhow::Result<Option
     Err(error).context("expected a history record or a line of `superblock node --json`")
 }
 
-fn parse_problem(log_line: &str, node: PublicKey) -> Option<ProblemRecord> {
+/// Returns the problem or the mark that `node` reports on `log_line`.
+fn parse_report(log_line: &str, node: PublicKey) -> Option<Record> {
     let line: Value = serde_json::from_str(log_line).ok()?;
-    let code = line["fields"]["code"].as_str().filter(|_| line["fields"]["message"] == "problem_reported")?;
-    let time: jiff::Timestamp = line["timestamp"].as_str()?.parse().ok()?;
+    let (fields, time): (_, jiff::Timestamp) = (&line["fields"], line["timestamp"].as_str()?.parse().ok()?);
     let time_us = time.as_microsecond().try_into().ok()?;
-    Some(ProblemRecord { time_us, node, code: code.to_owned() })
+    match fields["message"].as_str()? {
+        "problem_reported" => {
+            Some(Record::Problem(ProblemRecord { time_us, node, code: fields["code"].as_str()?.to_owned() }))
+        }
+        "peer_marked" => {
+            let (peer, is_faulty) = (fields["peer"].as_str()?.parse().ok()?, fields["status"] == "faulty");
+            Some(Record::Mark(MarkRecord { time_us, node, peer, is_faulty }))
+        }
+        _ => None,
+    }
 }
 
 fn convert_event(time_us: u64, event: NodeEvent, node: &mut Option<PublicKey>) -> anyhow::Result<Record> {

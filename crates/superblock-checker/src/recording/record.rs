@@ -25,6 +25,7 @@ pub enum Record {
     Node(NodeRecord),
     Block(BlockRecord),
     Problem(ProblemRecord),
+    Mark(MarkRecord),
     Chain(ChainRecord),
     Fault(FaultRecord),
     Disk(DiskRecord),
@@ -43,6 +44,9 @@ pub struct LoadRecord {
     pub k: u64,
     /// The address book.
     pub peers: Vec<PeerAddress>,
+    /// The listed monitors, each once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub monitors: Vec<PublicKey>,
 }
 
 /// One attempt of one client to learn the tip.
@@ -63,6 +67,9 @@ pub struct SyncRecord {
     /// The client's `supporter_count`, if it has set one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub supporter_count: Option<usize>,
+    /// Whether the client's network file lacks the load's monitors.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_monitors: bool,
     /// The number of earlier attempts.
     pub attempt: u32,
     /// Whether another attempt follows.
@@ -80,9 +87,12 @@ pub struct SyncRecord {
     pub byte_count: u64,
     /// The peers that the client reported.
     pub peers: Vec<PeerRecord>,
-    /// The peers to which the link carried a request. A history of version 0.2 has none.
+    /// The peers to which the link carried a request, other than a hello or one for attestations. A history of version 0.2 has none.
     #[serde(default)]
     pub contacts: Vec<ContactRecord>,
+    /// Each authentic attestation that reached the client: the index in [`LoadRecord::monitors`], and the [`ReplyRecord`] of its claim.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attestations: Vec<(usize, RecordId)>,
 }
 
 /// The traffic with one peer during a sync.
@@ -98,6 +108,9 @@ pub struct ContactRecord {
     pub longest_wait_us: u64,
     /// Whether a port was closed, or the peer or the link ended a stream.
     pub has_failed: bool,
+    /// Whether a message over Noise arrived, but no authentic claim.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_other_reply: bool,
     /// Each authentic claim: its [`ReplyRecord`], and the microseconds from `asked_us` until its request
     /// first left and until it arrived. `None` in a history of version 0.3.
     #[serde(default)]
@@ -251,6 +264,19 @@ pub struct ProblemRecord {
     pub node: PublicKey,
     /// The problem's code.
     pub code: String,
+}
+
+/// A mark that a monitor has logged.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MarkRecord {
+    /// The time.
+    pub time_us: u64,
+    /// The monitor.
+    pub node: PublicKey,
+    /// The marked key.
+    pub peer: PublicKey,
+    /// Whether the mark is `faulty`, and not `down`.
+    pub is_faulty: bool,
 }
 
 impl BlockRecord {

@@ -2,6 +2,7 @@
 
 mod adoption;
 mod health;
+mod monitors;
 mod reachability;
 
 use std::sync::Arc;
@@ -69,6 +70,8 @@ impl Run {
         let create_peer = |peer, outcome, replies| PeerRecord { peer, outcome, cause: None, replies };
         let sync = SyncRecord {
             supporter_count: None,
+            lacks_monitors: false,
+            attestations: Vec::new(),
             load: 9,
             group: "phones".to_owned(),
             scheduled_us: 190,
@@ -156,8 +159,13 @@ fn describe_network(chain: &MemoryChain, new: &Prover) -> Vec<Record> {
     let peers =
         (1..=32).map(|byte| PeerAddress::new(PublicKey([byte; 32]), ([127, 0, 0, 1], 1).into())).collect();
     let consensus = chain.consensus();
-    let load =
-        LoadRecord { id: 9, genesis_hash: consensus.genesis().hash, k: consensus.suffix_length(), peers };
+    let load = LoadRecord {
+        id: 9,
+        genesis_hash: consensus.genesis().hash,
+        k: consensus.suffix_length(),
+        peers,
+        monitors: Vec::new(),
+    };
     let headers = (0..=500).map(|height| (height, chain.read_record(height).unwrap().hash)).collect();
     let blocks = (495..=new.tip().height)
         .map(|height| Record::Block(BlockRecord::read(&**new.view(), height).unwrap()));
@@ -179,6 +187,10 @@ fn correct_history_passes_a_check_of_every_promise() {
     let mut run = Run::new();
     run.add_fault(700, 1, "block_log");
     run.add_problem(800, 1, "log_blocked");
+    run.add_monitors(2);
+    run.add_attestation(0, run.new.tip(), true);
+    run.add_mark(NODES[2], true);
+    run.sync.contacts.push(create_contact(3, &[], 0));
     let report = run.check().unwrap();
     for (promise, result) in &report.promises.0 {
         assert!(

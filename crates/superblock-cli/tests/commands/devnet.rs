@@ -69,6 +69,22 @@ fn higher_claimants_that_disconnect_are_set_aside_only_after_eight_peers_complet
 }
 
 #[test]
+fn monitors_and_entries_attest_a_sync_and_a_load() {
+    let workspace = Workspace::new();
+    let (_devnet, manifest) = workspace
+        .start_server("devnet --directory net --blocks 100 --nodes 3 --monitors 3 --entries 1 --no-mine");
+    let roles = Vec::from_iter(list_nodes(&manifest).iter().map(|node| node["role"].as_str().unwrap()));
+    assert_eq!(roles, ["honest", "honest", "honest", "monitor", "monitor", "monitor", "entry"]);
+    wait_until("a sync is attested", || {
+        (workspace.run_json(SYNC_COMMAND, 0)["is_attested"] == true).then_some(())
+    });
+    let report = workspace.run_json("load --network net/network.toml --rate 20 --duration 1s --seed 1", 0);
+    assert!(report["attested_count"].as_u64().unwrap() > 0 && report["undecided_count"] == 0, "{report}");
+    workspace
+        .assert_error("devnet --directory other --monitors 8", &["monitor count is 8, expected at most 7"]);
+}
+
+#[test]
 fn nodes_relay_for_more_than_their_seeds_and_reload_the_network_file() {
     let workspace = Workspace::new();
     let (_devnet, manifest) =

@@ -15,12 +15,12 @@ use std::{
     fs::{self, File, TryLockError},
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
 pub use faults::Damage;
-pub use node::{DevnetNode, NodeStatus, Role};
+pub use node::{DevnetNode, MonitorStatus, NodeStatus, PeerStatus, Role};
 use process_group::ProcessGroup;
 use serde::{Deserialize, Serialize};
 use superblock_chain::{ChainView, Work};
@@ -32,7 +32,7 @@ use superblock_testkit::{
     generator::{HistoryOptions, NETWORK_FILE_NAME},
     interrupt::Interrupt,
 };
-use superblock_wire::{NetworkFile, PeerAddress};
+use superblock_wire::{MAXIMUM_MONITOR_COUNT, NetworkFile, PeerAddress, Roles};
 
 /// The name of the file that lists a running devnet's nodes.
 pub const MANIFEST_FILE_NAME: &str = "devnet.json";
@@ -45,6 +45,9 @@ pub const MAXIMUM_DEVNET_SIZE: usize = 2000;
 const MAXIMUM_RELAYED_NODE_COUNT: usize = 100;
 /// Covers a hostile node's mining and an honest node's catch-up on a loaded machine.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(600);
+/// A monitor that hears at most half of the peers never attests, so the devnet starts without it after this time.
+const ATTESTATION_TIMEOUT: Duration = Duration::from_secs(60);
+const ATTESTATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Describes a devnet.
 #[derive(Clone, Debug)]
@@ -57,12 +60,36 @@ pub struct DevnetOptions {
     pub history: HistoryOptions,
     /// The output of `superblock generate` to share instead of generating a history.
     pub history_directory: Option<PathBuf>,
-    /// The number of honest nodes. They have the lowest indexes.
+    /// The number of honest peers. They have the lowest indexes.
     pub honest_count: usize,
-    /// One entry per hostile node. With `suppression`, a new history lacks most deciding superblocks.
+    /// One entry per hostile peer. With `suppression`, a new history lacks most deciding superblocks.
     pub adversaries: Vec<AdversaryOptions>,
-    /// The mean time between blocks of all honest nodes together; `None` disables mining.
+    /// The monitors, which follow the peers.
+    pub monitors: RoleOptions,
+    /// The entries, which follow the monitors.
+    pub entries: RoleOptions,
+    /// The mean time between blocks of all honest peers together; `None` disables mining.
     pub mining_interval: Option<Duration>,
+}
+
+/// The nodes of one role, the honest ones first.
+#[derive(Clone, Debug, Default)]
+pub struct RoleOptions {
+    /// The number of honest nodes.
+    pub honest_count: usize,
+    /// One entry per hostile node.
+    pub adversaries: Vec<AdversaryOptions>,
+}
+
+impl RoleOptions {
+    /// Returns `honest_count` honest nodes.
+    pub fn new(honest_count: usize) -> Self {
+        Self { honest_count, adversaries: Vec::new() }
+    }
+
+    fn count_nodes(&self) -> usize {
+        self.honest_count.saturating_add(self.adversaries.len())
+    }
 }
 
 impl DevnetOptions {
@@ -75,6 +102,8 @@ impl DevnetOptions {
             history_directory: None,
             honest_count,
             adversaries: Vec::new(),
+            monitors: RoleOptions::default(),
+            entries: RoleOptions::default(),
             mining_interval: None,
         }
     }
@@ -90,7 +119,7 @@ pub struct Manifest {
 /// One node in a [`Manifest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ManifestNode {
-    /// Whether the node follows the protocol.
+    /// What the node is.
     pub role: Role,
     /// The node's key and address.
     pub peer: PeerAddress,
@@ -109,9 +138,9 @@ pub struct ManifestNode {
 /// The nodes of one devnet directory, which is locked until this value is dropped.
 #[derive(Debug)]
 pub struct Devnet {
-    /// The honest nodes, then the hostile ones.
+    /// The peers, the monitors and the entries. In each of these, the honest nodes come first.
     pub nodes: Vec<DevnetNode>,
-    /// The network with every node in its address book.
+    /// The network with every node in its address book or its roles.
     pub network: NetworkFile,
     directory: PathBuf,
     history_directory: PathBuf,
@@ -123,10 +152,23 @@ pub struct Devnet {
 impl Devnet {
     /// Creates or reuses the history and each node's files. Starts no node.
     pub fn prepare(options: &DevnetOptions, interrupt: &Interrupt) -> anyhow::Result<Self> {
-        let node_count = options.honest_count.saturating_add(options.adversaries.len());
+        let peers =
+            RoleOptions { honest_count: options.honest_count, adversaries: options.adversaries.clone() };
+        let groups =
+            [(Role::Honest, &peers), (Role::Monitor, &options.monitors), (Role::Entry, &options.entries)];
+        let [peer_count, monitor_count, entry_count] = groups.map(|(_, group)| group.count_nodes());
+        let node_count = peer_count.saturating_add(monitor_count).saturating_add(entry_count);
         ensure!(
             (1..=MAXIMUM_DEVNET_SIZE).contains(&node_count),
             "node count is {node_count}, expected 1 to {MAXIMUM_DEVNET_SIZE}"
+        );
+        ensure!(
+            monitor_count <= MAXIMUM_MONITOR_COUNT,
+            "monitor count is {monitor_count}, expected at most {MAXIMUM_MONITOR_COUNT}"
+        );
+        ensure!(
+            node_count == peer_count || node_count <= MAXIMUM_RELAYED_NODE_COUNT,
+            "node count is {node_count}, expected at most {MAXIMUM_RELAYED_NODE_COUNT} with monitors or entries"
         );
         let directory = std::path::absolute(&options.directory)?;
         ensure!(directory.to_str().is_some(), "devnet directory {} is not valid UTF-8", directory.display());
@@ -139,20 +181,31 @@ impl Devnet {
             Self { nodes: Vec::new(), network, directory, history_directory, initial_work: 0, lock_file };
 
         let process_group = Arc::new(ProcessGroup::create().context("cannot start /bin/sh")?);
-        for index in 0..node_count {
-            interrupt.check()?;
-            devnet.nodes.push(devnet.prepare_node(options, index, process_group.clone())?);
+        for (role, group) in groups {
+            let hostile_nodes = group.adversaries.iter().map(|adversary| (Role::Hostile, Some(adversary)));
+            for (role, adversary) in
+                std::iter::repeat_n((role, None), group.honest_count).chain(hostile_nodes)
+            {
+                interrupt.check()?;
+                devnet.nodes.push(devnet.prepare_node(options, role, adversary, process_group.clone())?);
+            }
         }
-        devnet.network.peers = devnet.nodes.iter().map(|node| node.peer_address().clone()).collect();
-        let honest_nodes = &mut devnet.nodes[..options.honest_count];
-        for (index, node) in honest_nodes.iter_mut().enumerate() {
-            let neighbors = list_neighbors(index, options.honest_count);
-            node.peers = neighbors.map(|neighbor| devnet.network.peers[neighbor].clone()).collect();
-            let has_list = node_count <= MAXIMUM_RELAYED_NODE_COUNT;
-            let peers = if has_list { devnet.network.peers.clone() } else { Vec::new() };
-            node.network = Some(NetworkFile { peers, ..devnet.network.clone() });
+        devnet.network.peers = devnet.list_addresses(0..peer_count);
+        devnet.network.roles = Roles {
+            monitors: devnet.list_addresses(peer_count..peer_count + monitor_count),
+            entries: devnet.list_addresses(peer_count + monitor_count..node_count),
+        };
+        let has_list = node_count <= MAXIMUM_RELAYED_NODE_COUNT;
+        let peers = if has_list { devnet.network.peers.clone() } else { Vec::new() };
+        let network = NetworkFile { peers, ..devnet.network.clone() };
+        devnet.nodes.iter_mut().for_each(|node| node.network = Some(network.clone()));
+        let ring = devnet.list_honest_nodes();
+        for (position, index) in ring.iter().enumerate() {
+            let neighbors = list_neighbors(position, ring.len()).map(|neighbor| ring[neighbor]);
+            devnet.nodes[*index].peers = devnet.list_addresses(neighbors);
         }
-        let data_directories = honest_nodes.iter().map(DevnetNode::get_data_directory);
+        let honest_nodes = devnet.nodes.iter().filter(|node| node.role.is_honest());
+        let data_directories = honest_nodes.map(DevnetNode::get_data_directory);
         let tip = history::extend_heaviest_chain(data_directories, options.history.seed)?;
         devnet.initial_work = tip.map_or(0, |tip| tip.work);
         Ok(devnet)
@@ -168,36 +221,32 @@ impl Devnet {
     fn prepare_node(
         &self,
         options: &DevnetOptions,
-        index: usize,
+        role: Role,
+        adversary: Option<&AdversaryOptions>,
         process_group: Arc<ProcessGroup>,
     ) -> anyhow::Result<DevnetNode> {
         let format_path = |path: &Path| path.display().to_string();
-        let (role, subcommand) = if index < options.honest_count {
-            (Role::Honest, "node")
-        } else {
-            (Role::Hostile, "hostile-node")
-        };
-        let node_directory = self.directory.join(format!("node-{index:02}"));
-        let network_directory = if role == Role::Honest { &node_directory } else { &self.history_directory };
-        let network_path = format_path(&network_directory.join(NETWORK_FILE_NAME));
+        let subcommand = if role.is_honest() { "node" } else { "hostile-node" };
+        let node_directory = self.directory.join(format!("node-{:02}", self.nodes.len()));
+        let network_path = format_path(&node_directory.join(NETWORK_FILE_NAME));
         let arguments =
             vec![format_path(&options.executable), subcommand.into(), "--network".into(), network_path];
         let mut node = DevnetNode::prepare(role, arguments, node_directory, process_group)?;
         let data_directory = node.get_data_directory();
-        match role {
-            Role::Honest => {
+        match adversary {
+            None => {
                 match share_history(&self.history_directory, &data_directory) {
                     Ok(()) | Err(StoreError::AlreadyExists { .. }) => {}
                     Err(error) => return Err(error.into()),
                 }
                 node.arguments.extend(["--data-directory".into(), format_path(&data_directory)]);
-                if let Some(interval) = options.mining_interval {
+                if let Some(interval) = options.mining_interval.filter(|_| role == Role::Honest) {
                     let node_interval = interval.saturating_mul(options.honest_count as u32);
                     let node_interval = superblock_node::duration::DurationText(node_interval).to_string();
                     node.arguments.extend(["--mine".into(), "--mining-interval".into(), node_interval]);
                 }
             }
-            Role::Hostile => {
+            Some(adversary) => {
                 fs::create_dir_all(&data_directory)?;
                 node.arguments.extend(["--history-directory".into(), format_path(&self.history_directory)]);
                 if let Some(honest_node) = self.nodes.first().filter(|node| node.role == Role::Honest) {
@@ -206,22 +255,24 @@ impl Devnet {
                         format_path(&honest_node.get_data_directory()),
                     ]);
                 }
-                node.arguments.extend(options.adversaries[index - options.honest_count].build_arguments());
+                node.arguments.extend(adversary.build_arguments());
             }
         }
         Ok(node)
     }
 
-    /// Starts every node, waits until all are ready and the honest ones have caught up, and then
+    /// Starts every node, waits until all are ready, the honest ones have caught up and the monitors attest, and then
     /// writes the network file and the manifest.
     pub fn start_nodes(&mut self, interrupt: &Interrupt) -> anyhow::Result<()> {
         // Hostile nodes with one seed mine the same fork only if no honest node adds a block meanwhile.
-        for (role, minimum_work) in [(Role::Hostile, 0), (Role::Honest, self.initial_work)] {
-            self.nodes.iter_mut().filter(|node| node.role == role).try_for_each(DevnetNode::start)?;
-            for node in self.nodes.iter_mut().filter(|node| node.role == role) {
+        for (is_honest, minimum_work) in [(false, 0), (true, self.initial_work)] {
+            let is_selected = |node: &&mut DevnetNode| node.role.is_honest() == is_honest;
+            self.nodes.iter_mut().filter(is_selected).try_for_each(DevnetNode::start)?;
+            for node in self.nodes.iter_mut().filter(is_selected) {
                 node.wait_until(|status| status.tip.work >= minimum_work, READINESS_TIMEOUT, interrupt)?;
             }
         }
+        self.wait_for_attestations(interrupt)?;
         self.network.save(&self.get_network_path())?;
         let manifest_path = self.directory.join(MANIFEST_FILE_NAME);
         write_atomically(
@@ -230,6 +281,30 @@ impl Devnet {
             FileAccess::Public,
         )
         .with_context(|| format!("cannot write {}", manifest_path.display()))
+    }
+
+    fn wait_for_attestations(&self, interrupt: &Interrupt) -> anyhow::Result<()> {
+        let deadline = Instant::now() + ATTESTATION_TIMEOUT;
+        for (index, node) in self.nodes.iter().enumerate().filter(|(_, node)| node.role == Role::Monitor) {
+            while !node.fetch_marks().is_ok_and(|status| status.ready) {
+                if Instant::now() >= deadline {
+                    tracing::warn!("monitor {index} is not ready after {ATTESTATION_TIMEOUT:?}");
+                    break;
+                }
+                interrupt.sleep(ATTESTATION_POLL_INTERVAL)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the indexes of the honest peers, monitors and entries.
+    pub fn list_honest_nodes(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|index| self.nodes[*index].role.is_honest()).collect()
+    }
+
+    /// Returns the addresses of the nodes with `indexes`.
+    pub fn list_addresses(&self, indexes: impl IntoIterator<Item = usize>) -> Vec<PeerAddress> {
+        indexes.into_iter().map(|index| self.nodes[index].peer_address().clone()).collect()
     }
 
     /// Returns the path of the network file that lists every node.

@@ -29,14 +29,25 @@ const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of log lines quoted in an error.
 const LOG_TAIL_LINE_COUNT: usize = 5;
 
-/// Whether a node follows the protocol.
+/// What a node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
-    /// A `superblock node` process.
+    /// A `superblock node` process that is listed as a peer.
     Honest,
-    /// A `superblock hostile-node` process.
+    /// A `superblock hostile-node` process, however it is listed.
     Hostile,
+    /// A `superblock node` process that is listed as a monitor.
+    Monitor,
+    /// A `superblock node` process that is listed as an entry.
+    Entry,
+}
+
+impl Role {
+    /// Returns whether the node follows the protocol.
+    pub fn is_honest(self) -> bool {
+        self != Self::Hostile
+    }
 }
 
 impl fmt::Display for Role {
@@ -54,16 +65,34 @@ pub struct NodeStatus {
     pub tip: BlockReference,
 }
 
+/// The reply to `GET /v1/peers`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct MonitorStatus {
+    /// Whether the monitor's attestations are ready.
+    pub ready: bool,
+    /// Every listed peer.
+    pub peers: Vec<PeerStatus>,
+}
+
+/// One peer in a [`MonitorStatus`].
+#[derive(Clone, Debug, Deserialize)]
+pub struct PeerStatus {
+    /// The peer's key and address.
+    pub peer: PeerAddress,
+    /// `healthy`, `down` or `faulty`.
+    pub status: String,
+}
+
 /// A node whose key, addresses and files persist across restarts. Dropping it kills its process.
 #[derive(Debug)]
 pub struct DevnetNode {
-    /// Whether the node follows the protocol.
+    /// What the node is.
     pub role: Role,
     /// The executable and its arguments without `peers`. A change applies at the next start.
     pub arguments: Vec<String>,
     /// The node's `--peer` values, which may be proxies. A change applies at the next start.
     pub peers: Vec<PeerAddress>,
-    /// The network file of an honest node, which lists the peers whose claims it relays. Each start writes it.
+    /// The node's network file, which lists the peers whose claims it relays. Each start writes it.
     pub network: Option<NetworkFile>,
     pub(super) log_pipe: Option<LogPipe>,
     /// The first and the last height that the segment which no other node shares can hold.
@@ -159,7 +188,7 @@ impl DevnetNode {
         self.check_stopped()?;
         if let Some(mut network) = self.network.clone() {
             // Without a `--peer` value, the listed nodes would become seeds.
-            network.peers.retain(|_| !self.peers.is_empty());
+            network.peers.retain(|_| !self.peers.is_empty() || !network.roles.is_empty());
             network.save(&self.directory.join(NETWORK_FILE_NAME))?;
         }
         let words = self.build_command();
@@ -244,6 +273,11 @@ impl DevnetNode {
     /// Queries the node's readiness and tip.
     pub fn fetch_status(&self) -> anyhow::Result<NodeStatus> {
         Ok(serde_json::from_slice(&self.fetch_body("/v1/status")?)?)
+    }
+
+    /// Queries a monitor's readiness and marks.
+    pub fn fetch_marks(&self) -> anyhow::Result<MonitorStatus> {
+        Ok(serde_json::from_slice(&self.fetch_body("/v1/peers")?)?)
     }
 
     /// Queries the value of the metric series `name`.

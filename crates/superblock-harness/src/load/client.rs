@@ -10,7 +10,7 @@ use superblock_checker::recording::{
 use superblock_client::{DatagramSocket, Environment, PeerOutcome, io::Session};
 use superblock_client_core::sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport};
 use superblock_testkit::link::{Link, LinkProfile};
-use superblock_wire::{NetworkFile, PeerAddress};
+use superblock_wire::{NetworkFile, PeerAddress, Roles};
 
 use super::{
     ClientGroup,
@@ -18,6 +18,7 @@ use super::{
     contacts::{SyncTraffic, observe_environment},
     messages::ObservedMachine,
     observer::Observer,
+    outages::{FilteredSocket, UnreachableKeys, filter_dialer},
     payments::Confirmations,
     peers::AddressBook,
     sockets::SharedSocket,
@@ -32,6 +33,7 @@ pub(super) struct LoadContext {
     pub id: RecordId,
     pub network: NetworkFile,
     pub address_book: Arc<AddressBook>,
+    pub unreachable_keys: UnreachableKeys,
     /// A client uses one of them.
     pub sockets: Vec<Arc<SharedSocket>>,
     pub connector: Arc<Connector>,
@@ -110,6 +112,11 @@ impl GroupContext {
         (link, options)
     }
 
+    /// Returns the monitors and entries that the group's clients know.
+    pub(super) fn get_roles(&self) -> Roles {
+        if self.settings.has_roles { self.load.address_book.roles.clone() } else { Roles::default() }
+    }
+
     /// Records a client that could not be started as a miss.
     pub(super) fn record_skipped_client(&self, scheduled_us: u64) {
         self.load.recorder.write_record(&Record::Sync(self.create_skipped_record(scheduled_us)));
@@ -126,6 +133,7 @@ impl GroupContext {
             timeout_us: self.settings.timeout.as_micros() as u64,
             supporter_count: Some(self.settings.supporter_count)
                 .filter(|count| *count != SyncOptions::default().supporter_count),
+            lacks_monitors: !self.settings.has_roles,
             attempt: 0,
             is_retried: false,
             stored_tip: None,
@@ -135,6 +143,7 @@ impl GroupContext {
             byte_count: 0,
             peers: Vec::new(),
             contacts: Vec::new(),
+            attestations: Vec::new(),
         }
     }
 
@@ -165,11 +174,13 @@ impl GroupContext {
         }
         let traffic = Arc::new(SyncTraffic::new(address_book.clone(), observer.clone()));
         let environment = observe_environment(self.create_environment(link, random.random()), &traffic);
-        let mut session = Session::new(&network.consensus, &addresses, environment);
-        let machine = session.create_sync(options, session.list_candidates(), stored);
+        let mut session =
+            Session::new(&network.consensus, &addresses, environment).with_roles(&self.get_roles());
+        let machine = session.create_sync(options, session.build_candidate_list(), stored);
         let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
         record.end_us = get_unix_micros();
         record.contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(record.end_us);
+        record.attestations = std::mem::take(&mut *traffic.attestations.lock());
         (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
         let replies = std::mem::take(&mut *traffic.replies.lock()).finish_replies(observer);
         record.peers = build_peer_records(outcome.peers, &indexes, &replies);
@@ -193,15 +204,17 @@ impl GroupContext {
 
     /// Returns an environment whose traffic shares one new link, unless nothing is shaped.
     pub(super) fn create_environment(&self, link: LinkProfile, seed: u64) -> Environment {
-        let LoadContext { address_book, sockets, connector, .. } = &*self.load;
-        let socket = sockets[seed as usize % sockets.len()].clone();
-        let create_socket = move || Box::new(socket.create_client_socket()) as Box<dyn DatagramSocket>;
+        let LoadContext { address_book, sockets, connector, unreachable_keys, .. } = &*self.load;
+        let (socket, keys) = (sockets[seed as usize % sockets.len()].clone(), unreachable_keys.clone());
+        let create_socket = move || -> Box<dyn DatagramSocket> {
+            Box::new(FilteredSocket { inner: socket.create_client_socket(), unreachable_keys: keys.clone() })
+        };
         let source = self
             .settings
             .distinct_sources
             .then(|| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (seed % (1 << 23)) as u32));
         let direct = Environment {
-            dialer: Some(connector.clone().create_dialer(source)),
+            dialer: Some(filter_dialer(connector.clone().create_dialer(source), unreachable_keys.clone())),
             datagram_socket: Some(Arc::new(create_socket)),
             ..self.environment.clone()
         };

@@ -8,11 +8,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use superblock_checker::recording::{ContactLog, get_unix_micros};
+use superblock_checker::recording::{ContactLog, RecordId, get_unix_micros};
 use superblock_client::{DatagramSocket, Environment, io::UdpSockets};
 use superblock_wire::{
-    Claim, PeerAddress, Request,
-    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce},
+    Claim, PeerAddress, RelayedAttestations, Request,
+    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim},
     decode,
     message::{ShortHash, shorten_hash},
     relay::{RelayRequest, RelayedClaims, shorten_key},
@@ -30,11 +30,19 @@ pub(super) struct SyncTraffic {
     pub observer: Arc<Observer>,
     pub contacts: Mutex<ContactLog>,
     pub replies: Mutex<SyncReplies>,
+    /// The value of [`SyncRecord::attestations`](superblock_checker::recording::SyncRecord::attestations).
+    pub attestations: Mutex<Vec<(usize, RecordId)>>,
 }
 
 impl SyncTraffic {
     pub(super) fn new(address_book: Arc<AddressBook>, observer: Arc<Observer>) -> Self {
-        Self { address_book, observer, contacts: Mutex::default(), replies: Mutex::default() }
+        Self {
+            address_book,
+            observer,
+            contacts: Mutex::default(),
+            replies: Mutex::default(),
+            attestations: Mutex::default(),
+        }
     }
 
     /// Records an authentic `claim` that answers a request of `request_us`, and returns its tip.
@@ -42,6 +50,37 @@ impl SyncTraffic {
         let (id, tip) = self.replies.lock().add_claim(&self.observer, peer, claim);
         self.contacts.lock().record_claim(peer, id, request_us, time_us);
         shorten_hash(&tip.hash)
+    }
+
+    /// Returns the claim, if the peer with the index `peer` has signed it for `nonce`.
+    pub(super) fn authenticate_claim(
+        &self,
+        peer: usize,
+        nonce: &Nonce,
+        signed: &SignedClaim,
+    ) -> Option<Claim> {
+        self.observer.authenticate_claim(&self.address_book.get_replicas(peer)[0], nonce, signed)
+    }
+
+    /// Records those of the `relayed` attestations that their monitors have signed for the nonce of `request`.
+    pub(super) fn add_attestations(&self, request: &RelayRequest, relayed: &RelayedAttestations) {
+        let (monitors, Some(root)) = (&self.address_book.monitors, relayed.compute_root(&request.nonce))
+        else {
+            return;
+        };
+        for (position, signed) in relayed.list_attestations() {
+            if let Some(prefix) = request.peers.get(position)
+                && let Some(index) = monitors.iter().position(|monitor| shorten_key(&monitor.key) == *prefix)
+                && let Some(Claim { tip, is_ready, .. }) =
+                    self.observer.authenticate_attestation(&monitors[index], &root, signed)
+            {
+                let id = self.observer.observe_claim(tip.header.to_reference(tip.compute_hash()), is_ready);
+                let mut attestations = self.attestations.lock();
+                if !attestations.contains(&(index, id)) {
+                    attestations.push((index, id));
+                }
+            }
+        }
     }
 
     /// Records each peer that `request` names as asked.
@@ -63,8 +102,7 @@ impl SyncTraffic {
         for (position, signed) in relayed.list_claims() {
             if let Some(peer) =
                 request.peers.get(position).and_then(|prefix| self.address_book.find_index(prefix))
-                && let Some(claim) =
-                    self.observer.authenticate_claim(&self.address_book.get_replicas(peer)[0], &root, &signed)
+                && let Some(claim) = self.authenticate_claim(peer, &root, &signed)
             {
                 self.add_claim(peer, &claim, request_us, time_us);
             }
@@ -102,6 +140,17 @@ struct ObservedSocket {
     relay_chunks: Vec<(Nonce, Chunk)>,
 }
 
+/// Adds `chunk` of the reply to `nonce` to `chunks`. Removes and returns that reply once it is complete.
+fn add_relay_chunk(chunks: &mut Vec<(Nonce, Chunk)>, nonce: Nonce, chunk: Chunk) -> Option<Vec<u8>> {
+    let body = (nonce, chunk.body_length);
+    let is_part = |(nonce, part): &(Nonce, Chunk)| (*nonce, part.body_length) == body;
+    let position = chunks.partition_point(|(_, part)| part.offset <= chunk.offset);
+    chunks.insert(position, (nonce, chunk));
+    let bytes = join_chunks(chunks.iter().filter(|entry| is_part(entry)).map(|(_, part)| part))?;
+    chunks.retain(|entry| !is_part(entry));
+    Some(bytes)
+}
+
 impl ObservedSocket {
     /// Returns the time at which `nonce` first left the client.
     fn find_request_time(&self, nonce: &Nonce) -> Option<u64> {
@@ -122,6 +171,13 @@ impl ObservedSocket {
             .requests
             .iter()
             .rfind(|sent| sent.request.get_tag() == tag && sent.peer.to_socket_address() == Some(source))?;
+        if let (DatagramRequest::Attest { request, .. }, DatagramReply::Data { chunk, .. }) =
+            (request, &reply)
+        {
+            let bytes = add_relay_chunk(&mut self.relay_chunks, request.nonce, chunk.clone())?;
+            self.traffic.add_attestations(request, &decode(&bytes).ok()?);
+            return Some(());
+        }
         let index = self.traffic.address_book.find_index(&shorten_key(&peer.key))?;
         let (tip, body, chunk) = match (request, reply) {
             (
@@ -145,14 +201,7 @@ impl ObservedSocket {
                 DatagramReply::Data { chunk, .. },
             ) => (tip, Body::Proof { after_height, before_height }, chunk),
             (DatagramRequest::Relay { request, .. }, DatagramReply::Data { chunk, .. }) => {
-                let body = (request.nonce, chunk.body_length);
-                let is_part = |(nonce, part): &(Nonce, Chunk)| (*nonce, part.body_length) == body;
-                let position = self.relay_chunks.partition_point(|(_, part)| part.offset <= chunk.offset);
-                self.relay_chunks.insert(position, (request.nonce, chunk));
-                let bytes = join_chunks(
-                    self.relay_chunks.iter().filter(|entry| is_part(entry)).map(|(_, part)| part),
-                )?;
-                self.relay_chunks.retain(|entry| !is_part(entry));
+                let bytes = add_relay_chunk(&mut self.relay_chunks, request.nonce, chunk)?;
                 let request_us = self.find_request_time(&request.nonce)?;
                 self.traffic.add_relayed_claims(
                     request,
@@ -172,10 +221,15 @@ impl ObservedSocket {
 impl DatagramSocket for ObservedSocket {
     fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
         let time_us = get_unix_micros();
-        if let Some(index) = self.traffic.address_book.find_index(&shorten_key(&peer.key)) {
+        let request = DatagramRequest::decode(datagram);
+        // These go to an entry, which need not be drawn, and ask for no claim of its own.
+        let is_entry_request =
+            matches!(request, Some(DatagramRequest::Hello { .. } | DatagramRequest::Attest { .. }));
+        if let Some(index) =
+            self.traffic.address_book.find_index(&shorten_key(&peer.key)).filter(|_| !is_entry_request)
+        {
             self.traffic.contacts.lock().record_request(index, time_us);
         }
-        let request = DatagramRequest::decode(datagram);
         if let Some(DatagramRequest::Relay { request, .. }) = &request {
             self.traffic.add_relay_request(request, time_us);
         }
@@ -196,7 +250,7 @@ mod tests {
     use superblock_testkit::chains::build_history;
     use superblock_wire::{
         ClaimDetails, KeyPair, build_claim,
-        datagram::{Cookie, SignedClaim, Tag, split_body},
+        datagram::{Cookie, Tag, split_body},
         encode,
         relay::RelayBatch,
     };
@@ -210,7 +264,8 @@ mod tests {
         let (consensus, source) = (prover.view().consensus(), SocketAddr::from(([127, 0, 0, 1], 1)));
         let keys: Vec<_> = (0..20).map(|_| KeyPair::generate()).collect();
         let addresses: Vec<_> = keys.iter().map(|key| PeerAddress::from_key_pair(key, source)).collect();
-        let address_book = AddressBook::new(LoadPeer::list_by_rank(&addresses, 0.0)).unwrap();
+        let address_book =
+            AddressBook::new(LoadPeer::list_by_rank(&addresses, 0.0), &Default::default()).unwrap();
         let observer = Observer::new(consensus.clone(), Recorder::create(file.path()).unwrap());
         let traffic = Arc::new(SyncTraffic::new(Arc::new(address_book), Arc::new(observer)));
         let request = RelayRequest {

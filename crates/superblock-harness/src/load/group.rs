@@ -62,6 +62,8 @@ pub struct ClientGroup {
     pub confirm_share: f64,
     /// The indexes of the nodes in the clients' address book; every node if `None`.
     pub peers: Option<Vec<usize>>,
+    /// Whether the clients' network file has the monitors and entries.
+    pub has_roles: bool,
     /// Forces this many honest nodes among the first 8 peers. The others follow as replacements.
     pub honest_peer_count: Option<usize>,
     /// Gives each client's streams their own source address in 127.0.0.0/8, for nodes on Linux's loopback.
@@ -93,6 +95,7 @@ impl Default for ClientGroup {
             send_share: 0.0,
             confirm_share: 0.0,
             peers: None,
+            has_roles: true,
             honest_peer_count: None,
             distinct_sources: false,
             link: LinkProfile::default(),

@@ -6,7 +6,7 @@ use std::{collections::VecDeque, time::Duration};
 use foldhash::HashMap;
 use superblock_checker::recording::{StreamEvent, get_unix_micros};
 use superblock_client_core::sync::{Action, ConnectionId, Input, StateMachine};
-use superblock_wire::{Request, Response, decode, message::ShortHash, relay::RelayRequest};
+use superblock_wire::{Request, Response, datagram::Nonce, decode, message::ShortHash, relay::RelayRequest};
 
 use super::contacts::SyncTraffic;
 
@@ -19,6 +19,8 @@ struct OpenRequest {
     /// A series of segments counts as one.
     response_count: usize,
     relay_requests: VecDeque<RelayRequest>,
+    /// For which a signed claim answers it.
+    nonce: Option<Nonce>,
 }
 
 impl OpenRequest {
@@ -31,6 +33,11 @@ impl OpenRequest {
                     .flat_map(|request| decode(request))
                     .for_each(|request| self.add_request(request));
             }
+            Request::SignedBatch { nonce, tip, requests } => {
+                self.nonce = Some(nonce);
+                return self.add_request(Request::Batch { tip: Some(tip), requests });
+            }
+            Request::SignedClaim { nonce } => self.nonce = Some(nonce),
             Request::Update { .. } => self.response_count += 2,
             Request::Relay(request) => self.relay_requests.push_back(request),
             _ => {}
@@ -45,19 +52,50 @@ struct StreamObserver<'a> {
     indexes: &'a [usize],
     /// By the connection's serial number.
     open_requests: HashMap<u32, VecDeque<OpenRequest>>,
+    /// A connect, with its time, until the next action shows whom it is for.
+    last_connect: Option<(ConnectionId, u64)>,
+    /// By serial number, the connections to an entry or a monitor, with any request for attestations. They ask no peer for its claim.
+    entry_connections: HashMap<u32, Option<RelayRequest>>,
 }
 
-impl StreamObserver<'_> {
+impl<'a> StreamObserver<'a> {
+    fn new(traffic: &'a SyncTraffic, indexes: &'a [usize]) -> Self {
+        let (open_requests, entry_connections) = Default::default();
+        Self { traffic, indexes, open_requests, last_connect: None, entry_connections }
+    }
+
     fn record_event(&self, connection: ConnectionId, event: StreamEvent, time_us: u64) {
-        let peer = self.indexes[connection.endpoint.peer];
-        self.traffic.contacts.lock().record_stream_event(peer, connection.serial, event, time_us);
+        if !self.entry_connections.contains_key(&connection.serial) {
+            let peer = self.indexes[connection.endpoint.peer];
+            self.traffic.contacts.lock().record_stream_event(peer, connection.serial, event, time_us);
+        }
+    }
+
+    fn record_connect(&mut self) {
+        if let Some((connection, time_us)) = self.last_connect.take() {
+            self.record_event(connection, StreamEvent::Requested, time_us);
+        }
     }
 
     fn observe_action(&mut self, action: &Action, time_us: u64) {
+        let request = match action {
+            Action::Send { connection, request } => {
+                decode(request).ok().map(|request| (connection.serial, request))
+            }
+            _ => None,
+        };
+        match &request {
+            Some((serial, Request::Attest(request))) => {
+                _ = self.entry_connections.insert(*serial, Some(request.clone()))
+            }
+            Some((serial, Request::Complaint(_))) => _ = self.entry_connections.insert(*serial, None),
+            _ => {}
+        }
+        self.record_connect();
         match *action {
-            Action::Connect { connection } => self.record_event(connection, StreamEvent::Requested, time_us),
-            Action::Send { connection, ref request } => {
-                let Ok(request) = decode(request) else { return };
+            Action::Connect { connection } => self.last_connect = Some((connection, time_us)),
+            Action::Send { connection, .. } => {
+                let Some((_, request)) = request else { return };
                 let mut open = OpenRequest { time_us, ..OpenRequest::default() };
                 open.add_request(request);
                 open.relay_requests
@@ -95,15 +133,30 @@ impl StreamObserver<'_> {
     }
 
     fn observe_message(&mut self, connection: ConnectionId, message: &[u8], time_us: u64) -> Option<()> {
+        if let Some(request) = self.entry_connections.get(&connection.serial) {
+            let Response::Attestations(relayed) = decode(message).ok()? else { return None };
+            self.traffic.add_attestations(request.as_ref()?, &relayed);
+            return Some(());
+        }
         let requests = self.open_requests.get_mut(&connection.serial)?;
         let (request, peer) = (requests.front_mut()?, self.indexes[connection.endpoint.peer]);
-        let SyncTraffic { observer, replies, .. } = self.traffic;
+        let SyncTraffic { observer, replies, contacts, .. } = self.traffic;
+        contacts.lock().record_message(peer, time_us);
         request.response_count -= match decode(message).ok()? {
             Response::Claim(claim) => {
                 request.tip = Some(self.traffic.add_claim(peer, &claim, request.time_us, time_us));
                 1
             }
             Response::UnknownTip { claim, .. } => {
+                self.traffic.add_claim(peer, &claim, request.time_us, time_us);
+                request.response_count
+            }
+            Response::SignedClaim { signed, known_tips } => {
+                let claim = self.traffic.authenticate_claim(
+                    peer,
+                    &request.nonce?,
+                    &signed.with_known_tips(known_tips),
+                )?;
                 self.traffic.add_claim(peer, &claim, request.time_us, time_us);
                 request.response_count
             }
@@ -134,7 +187,7 @@ pub(super) struct ObservedMachine<'a, M> {
 
 impl<'a, M> ObservedMachine<'a, M> {
     pub(super) fn new(machine: M, traffic: &'a SyncTraffic, indexes: &'a [usize]) -> Self {
-        Self { machine, observer: StreamObserver { traffic, indexes, open_requests: HashMap::default() } }
+        Self { machine, observer: StreamObserver::new(traffic, indexes) }
     }
 }
 
@@ -147,7 +200,12 @@ impl<M: StateMachine> StateMachine for ObservedMachine<'_, M> {
     }
 
     fn poll_action(&mut self) -> Option<Action> {
-        self.machine.poll_action().inspect(|action| self.observer.observe_action(action, get_unix_micros()))
+        let action = self.machine.poll_action();
+        match &action {
+            Some(action) => self.observer.observe_action(action, get_unix_micros()),
+            None => self.observer.record_connect(),
+        }
+        action
     }
 
     fn poll_timeout(&self) -> Duration {
@@ -183,9 +241,11 @@ mod tests {
         let (prover, file) = (build_history(200, 1), tempfile::NamedTempFile::new().unwrap());
         let observer =
             Observer::new(prover.view().consensus().clone(), Recorder::create(file.path()).unwrap());
-        let traffic = SyncTraffic::new(Arc::new(AddressBook::new(Vec::new()).unwrap()), Arc::new(observer));
-        let mut observer =
-            StreamObserver { traffic: &traffic, indexes: &[0], open_requests: HashMap::default() };
+        let traffic = SyncTraffic::new(
+            Arc::new(AddressBook::new(Vec::new(), &Default::default()).unwrap()),
+            Arc::new(observer),
+        );
+        let mut observer = StreamObserver::new(&traffic, &[0]);
         let connection = ConnectionId { endpoint: Endpoint { peer: 0, replica: 0 }, serial: 0 };
         let proof_request = Request::Proof { after_height: 0, before_height: 200, header_limit: 999 };
         for request in [proof_request.clone(), proof_request] {

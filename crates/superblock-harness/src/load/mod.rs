@@ -7,6 +7,7 @@ mod group;
 mod messages;
 mod metrics;
 mod observer;
+mod outages;
 mod payments;
 mod peers;
 mod replies;
@@ -28,6 +29,7 @@ use anyhow::{Context, anyhow};
 pub use connector::serve_connections;
 pub use group::{ClientGroup, MAXIMUM_DURATION, MAXIMUM_RATE, check_duration, check_link, check_range};
 pub use metrics::{MetricsSampler, fetch_metrics};
+pub(crate) use outages::UnreachableKeys;
 pub use peers::LoadPeer;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -56,9 +58,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 pub struct LoadOptions {
     /// The `superblock` executable, for the processes that hold further connections.
     pub executable: PathBuf,
-    /// The network. Its address book is not used.
+    /// The network, with its monitors and entries. Its address book is not used.
     pub network: NetworkFile,
-    /// The address book.
+    /// The address book. Of a monitor or an entry in it, only the extra delay is used.
     pub peers: Vec<LoadPeer>,
     /// The client groups, whose settings have been checked.
     pub groups: Vec<ClientGroup>,
@@ -79,9 +81,19 @@ pub struct Load {
 impl Load {
     /// Starts each group at its initial rate. The clients run on `runtime`.
     pub fn start(options: LoadOptions, recorder: &Recorder, runtime: &Handle) -> anyhow::Result<Self> {
+        Self::start_with_outages(options, UnreachableKeys::default(), recorder, runtime)
+    }
+
+    /// Like [`Self::start`]. The caller may change `unreachable_keys` at any time.
+    pub(crate) fn start_with_outages(
+        options: LoadOptions,
+        unreachable_keys: UnreachableKeys,
+        recorder: &Recorder,
+        runtime: &Handle,
+    ) -> anyhow::Result<Self> {
         superblock_wire::enable_signature_cache();
         let mut random = Pcg64Mcg::seed_from_u64(options.seed);
-        let contexts = build_group_contexts(options, recorder, runtime, &mut random)?;
+        let contexts = build_group_contexts(options, unreachable_keys, recorder, runtime, &mut random)?;
         let start = Instant::now();
         let groups = contexts.into_iter().map(|context| {
             let (random, rate) = (Pcg64Mcg::seed_from_u64(random.random()), context.settings.rate);
@@ -125,23 +137,27 @@ impl Load {
 
 fn build_group_contexts(
     LoadOptions { executable, network, peers, groups, chain, .. }: LoadOptions,
+    unreachable_keys: UnreachableKeys,
     recorder: &Recorder,
     runtime: &Handle,
     random: &mut Pcg64Mcg,
 ) -> anyhow::Result<Vec<GroupContext>> {
     let id = compute_id([rand::random::<u64>()]);
+    let address_book = Arc::new(AddressBook::new(peers, &network.roles)?);
     recorder.write_record(&Record::Load(LoadRecord {
         id,
         genesis_hash: network.genesis_hash(),
         k: network.consensus.suffix_length(),
-        peers: peers.iter().map(|peer| peer.address.clone()).collect(),
+        peers: address_book.list_addresses(),
+        monitors: address_book.monitors.iter().map(|monitor| monitor.key).collect(),
     }));
     let _context = runtime.enter();
     let sockets = (0..runtime.metrics().num_workers()).map(|_| SharedSocket::bind().map(Arc::new));
     let load = Arc::new(LoadContext {
         id,
         connector: Arc::new(Connector::new(executable).context("cannot raise the descriptor limit")?),
-        address_book: Arc::new(AddressBook::new(peers)?),
+        address_book,
+        unreachable_keys,
         sockets: sockets.collect::<Result<_, _>>().context("cannot bind a UDP socket")?,
         recorder: recorder.clone(),
         observer: Arc::new(Observer::new(network.consensus.clone(), recorder.clone())),

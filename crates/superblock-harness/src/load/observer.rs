@@ -8,7 +8,7 @@ use superblock_chain::{BlockReference, Consensus};
 use superblock_checker::recording::{ProofRecord, Record, RecordId, Recorder, ReplyRecord};
 use superblock_proof::{Proof, Segment};
 use superblock_wire::{
-    Claim, PeerAddress,
+    Claim, PeerAddress, SignedAttestation,
     datagram::{Nonce, SignedClaim},
     encode,
 };
@@ -52,6 +52,18 @@ impl Observer {
         signed
             .verify(&self.consensus.genesis().hash, &peer.key, &peer.signing_key?, nonce)
             .map(|(claim, _)| claim)
+    }
+
+    /// Returns the attested claim, if `monitor` has signed it for `nonce`.
+    pub(super) fn authenticate_attestation(
+        &self,
+        monitor: &PeerAddress,
+        nonce: &Nonce,
+        signed: &SignedAttestation,
+    ) -> Option<Claim> {
+        let attestation =
+            signed.verify(&self.consensus.genesis().hash, &monitor.key, &monitor.signing_key?, nonce)?;
+        Some(attestation.claim)
     }
 
     /// Returns the id of a claim.

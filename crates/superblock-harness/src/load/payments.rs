@@ -10,6 +10,7 @@ use superblock_chain::{BlockReference, ChainView, Hash};
 use superblock_checker::recording::{PaymentCall, PaymentRecord, Record, get_unix_micros};
 use superblock_client::{Client, ClientOptions};
 use superblock_testkit::generator::PAYMENT_INTERVAL;
+use superblock_wire::NetworkFile;
 
 use super::{ClientGroup, client::GroupContext};
 
@@ -59,8 +60,10 @@ impl GroupContext {
         let peers = indexes.iter().flat_map(|index| address_book.get_replicas(*index)).cloned().collect();
         let (link, sync) = self.draw_client_settings(true, random);
         let environment = self.create_environment(link, random.random());
-        let options = ClientOptions { peers, environment, sync, ..ClientOptions::default() };
-        Client::new(self.load.network.clone(), None, options).expect("the wallet has peers and no state file")
+        let options = ClientOptions { environment, sync, ..ClientOptions::default() };
+        let network =
+            NetworkFile { peers, roles: self.get_roles(), publisher: None, ..self.load.network.clone() };
+        Client::new(network, None, options).expect("the wallet has peers and no state file")
     }
 
     /// Sends a new transaction from a new wallet.

@@ -6,7 +6,7 @@ use anyhow::Context;
 use rand::Rng;
 use superblock_client_core::sync::SyncOptions;
 use superblock_wire::{
-    Host, PeerAddress,
+    Host, PeerAddress, Roles,
     relay::{KeyPrefix, shorten_key},
 };
 
@@ -53,6 +53,10 @@ pub(super) struct AddressBook {
     replicas: Vec<Vec<PeerAddress>>,
     /// Each key's index.
     indexes: foldhash::HashMap<KeyPrefix, usize>,
+    /// The monitors and entries, with their IP addresses.
+    pub roles: Roles,
+    /// The first machine of each monitor.
+    pub monitors: Vec<PeerAddress>,
     /// The extra delays that are not zero.
     pub extra_delays: Arc<HashMap<PeerAddress, Duration>>,
 }
@@ -68,16 +72,31 @@ fn resolve_address(address: &PeerAddress) -> anyhow::Result<PeerAddress> {
 
 impl AddressBook {
     /// Resolves each host name, once for the whole load.
-    pub(super) fn new(machines: Vec<LoadPeer>) -> anyhow::Result<Self> {
+    pub(super) fn new(mut machines: Vec<LoadPeer>, roles: &Roles) -> anyhow::Result<Self> {
         let (mut indexes, mut extra_delays) = (foldhash::HashMap::default(), HashMap::new());
+        for machine in machines.iter().filter(|machine| !machine.extra_delay.is_zero()) {
+            extra_delays.insert(resolve_address(&machine.address)?, machine.extra_delay);
+        }
+        let resolve_all =
+            |addresses: &[PeerAddress]| addresses.iter().map(resolve_address).collect::<Result<_, _>>();
+        let roles = Roles { monitors: resolve_all(&roles.monitors)?, entries: resolve_all(&roles.entries)? };
+        machines.retain(|machine| {
+            roles.monitors.iter().chain(&roles.entries).all(|other| other.key != machine.address.key)
+        });
+        let mut monitors = roles.monitors.clone();
+        monitors.sort_by_key(|monitor| monitor.key);
+        monitors.dedup_by_key(|monitor| monitor.key);
         let mut replicas = vec![Vec::new(); machines.len()];
         for (index, machine) in machines.iter().enumerate() {
             let address = resolve_address(&machine.address)?;
-            extra_delays
-                .extend((!machine.extra_delay.is_zero()).then(|| (address.clone(), machine.extra_delay)));
             replicas[*indexes.entry(shorten_key(&address.key)).or_insert(index)].push(address);
         }
-        Ok(Self { machines, replicas, indexes, extra_delays: Arc::new(extra_delays) })
+        Ok(Self { machines, replicas, indexes, roles, monitors, extra_delays: Arc::new(extra_delays) })
+    }
+
+    /// Returns the peers' machines by index, as they were listed.
+    pub(super) fn list_addresses(&self) -> Vec<PeerAddress> {
+        self.machines.iter().map(|machine| machine.address.clone()).collect()
     }
 
     /// Returns the index of the peer whose key starts with `prefix`.
@@ -129,7 +148,7 @@ mod tests {
             let address = PeerAddress::new(PublicKey([rank as u8; 32]), ([127, 0, 0, 1], port).into());
             LoadPeer { is_honest: rank < 13, ..LoadPeer::new(address, rank, 1.0) }
         };
-        let address_book = AddressBook::new((0..40).map(create_peer).collect()).unwrap();
+        let address_book = AddressBook::new((0..40).map(create_peer).collect(), &Roles::default()).unwrap();
         assert_eq!(
             address_book.get_replicas(3).iter().map(|replica| replica.port).collect::<Vec<_>>(),
             [3, 23]

@@ -69,7 +69,9 @@ pub enum Action {
     WaitUntilCaughtUp { nodes: Option<Vec<usize>> },
     /// Blocks the traffic between nodes on different `sides`. Unlisted nodes form one more side.
     Partition { sides: Vec<Vec<usize>> },
-    /// Ends the partition.
+    /// Blocks all traffic between `nodes` and every other node and client.
+    CutOff { nodes: Vec<usize> },
+    /// Ends the partition, and reconnects the nodes that are cut off.
     Heal {},
     /// Replaces the flood: this many idle and slow-reading connections, spread over the nodes.
     Flood {
@@ -155,9 +157,7 @@ impl Event {
             ensure!(nodes.as_ref().is_none_or(|nodes| !nodes.is_empty()), "nodes is empty");
             scenario.nodes.check_indexes(nodes.as_deref().unwrap_or_default())
         };
-        let check_honest = |node: &usize| {
-            check_range("an honest node's index", *node, 0..=scenario.nodes.count_honest() - 1)
-        };
+        let check_honest = |node: &usize| scenario.nodes.check_honest_index(*node);
         let check_group = |name: &str| find_group(&scenario.list_groups(), name).map(drop);
         let check_reported_fault = |nodes: &[usize]| {
             ensure!(!nodes.is_empty(), "nodes is empty");
@@ -235,6 +235,7 @@ impl Event {
                 flood.check_settings()
             }
             Action::CheckPayments(check) => check.check_settings(scenario.chain.mining_interval),
+            Action::CutOff { nodes } => scenario.nodes.check_indexes(nodes),
             Action::Heal {} => Ok(()),
             Action::RequestFlood { nodes, address_count, socket_count, .. } => {
                 check_range("address_count", *address_count, 1..=MAXIMUM_FLOOD_CONNECTIONS as u32)?;

@@ -15,7 +15,7 @@ pub(super) fn assign_cores(scenario: &Scenario, devnet: &mut Devnet) -> anyhow::
     let busy_threads = BusyThreads::default();
     if let Some(core_count) = scenario.nodes.core_count {
         let mut all_cores = list_cores()?.into_iter().cycle();
-        for node in &mut devnet.nodes[..scenario.nodes.count_honest()] {
+        for node in devnet.nodes.iter_mut().filter(|node| node.role.is_honest()) {
             let cores = Vec::from_iter(all_cores.by_ref().take(core_count));
             node.arguments.splice(..0, build_pinning_prefix(&cores));
             busy_threads.start_threads(&cores, scenario.nodes.busy_thread_count);
@@ -50,7 +50,7 @@ pub(super) async fn start_hostile_peers(
     let recorder = recorder.clone();
     let observer: BranchObserver = Box::new(move |branch| recorder.write_branch(branch));
     let peers = HostilePeers::start(count, read_chain, Some(observer)).await?;
-    for node in &mut devnet.nodes[..scenario.nodes.count_honest()] {
+    for node in devnet.nodes.iter_mut().filter(|node| node.role.is_honest()) {
         node.peers.extend_from_slice(peers.addresses());
     }
     Ok(Some(peers))

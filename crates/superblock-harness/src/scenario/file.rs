@@ -16,6 +16,7 @@ use superblock_testkit::{
     generator::{HashRateSchedule, HistoryOptions},
     link::LinkProfile,
 };
+use superblock_wire::MAXIMUM_MONITOR_COUNT;
 use toml::Spanned;
 
 use super::{
@@ -23,7 +24,7 @@ use super::{
     expectation::Bounds,
 };
 use crate::{
-    devnet::MAXIMUM_DEVNET_SIZE,
+    devnet::{MAXIMUM_DEVNET_SIZE, RoleOptions},
     load::{ClientGroup, MAXIMUM_RATE, check_duration, check_link, check_range, find_group},
 };
 
@@ -74,12 +75,18 @@ pub struct ChainSettings {
     pub m: Option<u32>,
 }
 
-/// The nodes. The honest ones have the lowest indexes.
+/// The nodes. Their indexes count the peers, the monitors and the entries, and in each of these the honest nodes first.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSettings {
-    /// The number of nodes, hostile ones included.
+    /// The number of peers, hostile ones included.
     pub count: usize,
+    /// The number of monitors, hostile ones included.
+    #[serde(default, rename = "monitors")]
+    pub monitor_count: usize,
+    /// The number of entries, hostile ones included.
+    #[serde(default, rename = "entries")]
+    pub entry_count: usize,
     /// The cores to which `taskset` pins each honest node. Nodes share cores if the machine has too few.
     pub core_count: Option<usize>,
     /// The busy threads that compete with a node for each of those cores.
@@ -97,9 +104,20 @@ pub struct NodeSettings {
     /// Nodes that are further from every client.
     #[serde(default)]
     pub delays: Vec<NodeDelay>,
-    /// The link between each two honest nodes.
+    /// The link between each two nodes.
     #[serde(default)]
     pub link: LinkProfile,
+}
+
+/// How the network file lists a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[expect(missing_docs, reason = "these are the roles of a list")]
+pub enum ListedRole {
+    #[default]
+    Peer,
+    Monitor,
+    Entry,
 }
 
 /// Hostile nodes with one strategy.
@@ -108,6 +126,9 @@ pub struct NodeSettings {
 pub struct HostileSettings {
     /// The number of nodes.
     pub count: usize,
+    /// How they are listed.
+    #[serde(default)]
+    pub role: ListedRole,
     /// What they do.
     pub strategy: Strategy,
     /// Their fraction of all hash power.
@@ -135,14 +156,54 @@ pub struct NodeDelay {
 }
 
 impl NodeSettings {
-    /// Returns the number of honest nodes.
-    pub(crate) fn count_honest(&self) -> usize {
-        self.hostile.iter().fold(self.count, |count, hostile| count.saturating_sub(hostile.count))
+    fn list_role_counts(&self) -> [(ListedRole, usize); 3] {
+        [
+            (ListedRole::Peer, self.count),
+            (ListedRole::Monitor, self.monitor_count),
+            (ListedRole::Entry, self.entry_count),
+        ]
+    }
+
+    /// Returns the number of peers, monitors and entries.
+    pub(super) fn count_nodes(&self) -> usize {
+        self.count + self.monitor_count + self.entry_count
+    }
+
+    fn count_hostile(&self, role: ListedRole) -> usize {
+        let groups = self.hostile.iter().filter(|hostile| hostile.role == role);
+        groups.fold(0, |count, hostile| count.saturating_add(hostile.count))
+    }
+
+    fn count_honest(&self, role: ListedRole) -> usize {
+        self.list_role_counts()[role as usize].1.saturating_sub(self.count_hostile(role))
+    }
+
+    fn list_honest_nodes(&self) -> Vec<usize> {
+        let (mut indexes, mut first_index) = (Vec::new(), 0);
+        for (role, count) in self.list_role_counts() {
+            indexes.extend(first_index..first_index + self.count_honest(role));
+            first_index += count;
+        }
+        indexes
     }
 
     fn check_settings(&self) -> anyhow::Result<()> {
         check_range("count", self.count, 1..=MAXIMUM_DEVNET_SIZE)?;
-        ensure!(self.count_honest() > 0, "count is {}, expected more than the hostile nodes", self.count);
+        ensure!(
+            self.count_honest(ListedRole::Peer) > 0,
+            "count is {}, expected more than the hostile nodes",
+            self.count
+        );
+        check_range(
+            "monitors",
+            self.monitor_count,
+            self.count_hostile(ListedRole::Monitor)..=MAXIMUM_MONITOR_COUNT,
+        )?;
+        check_range(
+            "entries",
+            self.entry_count,
+            self.count_hostile(ListedRole::Entry)..=MAXIMUM_DEVNET_SIZE,
+        )?;
         check_range("hostile_peer_count", self.hostile_peer_count, 0..=MAXIMUM_HOSTILE_PEER_COUNT)?;
         self.core_count.map_or(Ok(()), |count| check_range("core_count", count, 1..=1024))?;
         check_range("busy_thread_count", self.busy_thread_count, 0..=16)?;
@@ -165,7 +226,13 @@ impl NodeSettings {
     }
 
     pub(super) fn check_indexes(&self, nodes: &[usize]) -> anyhow::Result<()> {
-        nodes.iter().try_for_each(|node| check_range("a node index", *node, 0..=self.count - 1))
+        nodes.iter().try_for_each(|node| check_range("a node index", *node, 0..=self.count_nodes() - 1))
+    }
+
+    pub(super) fn check_honest_index(&self, node: usize) -> anyhow::Result<()> {
+        self.check_indexes(&[node])?;
+        ensure!(self.list_honest_nodes().contains(&node), "node {node} is hostile, expected an honest node");
+        Ok(())
     }
 }
 
@@ -199,7 +266,7 @@ impl Scenario {
         ensure!(find_group(groups, &group.name)? == index, "an earlier group is also named {:?}", group.name);
         group.stored_from.as_ref().map(|name| find_group(groups, name)).transpose()?;
         let is_listed = |node: &usize| group.peers.as_ref().is_none_or(|peers| peers.contains(node));
-        let honest_count = (0..self.nodes.count_honest()).filter(is_listed).count();
+        let honest_count = (0..self.nodes.count_honest(ListedRole::Peer)).filter(is_listed).count();
         group.check_forced_peers(honest_count, (0..self.nodes.count).filter(is_listed).count() - honest_count)
     }
 
@@ -240,10 +307,10 @@ impl Scenario {
         })
     }
 
-    /// Returns one entry per hostile node. Nodes with equal options serve the same fork.
-    pub(super) fn list_adversaries(&self) -> Vec<AdversaryOptions> {
+    /// Describes the nodes with `role`. Hostile nodes with equal options serve the same fork.
+    pub(super) fn build_role_options(&self, role: ListedRole) -> RoleOptions {
         let mut adversaries = Vec::new();
-        for hostile in &self.nodes.hostile {
+        for hostile in self.nodes.hostile.iter().filter(|hostile| hostile.role == role) {
             let first_seed = self.seed.wrapping_add(adversaries.len() as u64);
             let seed_step = u64::from(hostile.distinct_forks || hostile.strategy == Strategy::Mixed);
             adversaries.extend((0..hostile.count as u64).map(|index| AdversaryOptions {
@@ -254,6 +321,6 @@ impl Scenario {
                 ..AdversaryOptions::new(hostile.strategy, first_seed.wrapping_add(index * seed_step))
             }));
         }
-        adversaries
+        RoleOptions { honest_count: self.nodes.count_honest(role), adversaries }
     }
 }

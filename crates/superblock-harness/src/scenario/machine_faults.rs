@@ -31,7 +31,7 @@ impl Network {
     /// The hostile peers connect to those of `nodes` that are running.
     pub(super) fn set_behaviour(&mut self, behaviour: Behaviour, nodes: &[usize]) -> anyhow::Result<()> {
         let running_nodes = nodes.iter().filter(|node| self.is_running(**node));
-        let targets: Vec<_> = running_nodes.map(|node| self.devnet.network.peers[*node].clone()).collect();
+        let targets = self.devnet.list_addresses(running_nodes.copied());
         let Some(peers) = &mut self.hostile_peers else { return Ok(()) };
         self.runtime.block_on(peers.set_behaviour(behaviour, &targets))
     }

@@ -5,6 +5,7 @@ mod expectation;
 mod fault_setup;
 mod file;
 mod flood;
+mod links;
 mod machine_faults;
 mod network;
 mod pool_checks;
@@ -17,7 +18,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::Context;
 pub use event::{Action, Disk, Event};
 pub use expectation::Bounds;
-pub use file::{ChainSettings, HostileSettings, NodeDelay, NodeSettings, Scenario};
+pub use file::{ChainSettings, HostileSettings, ListedRole, NodeDelay, NodeSettings, Scenario};
 pub use pool_checks::PaymentCheck;
 pub use pool_flood::{FloodSender, PoolFlood};
 use superblock_checker::{Evidence, Report, check_history, recording::Recorder};
@@ -46,21 +47,23 @@ pub struct RunPaths {
 pub fn run_scenario(scenario: &Scenario, paths: &RunPaths, interrupt: &Interrupt) -> anyhow::Result<Report> {
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the descriptor limit")?;
     let (recorder, runtime) = (Recorder::create(&paths.history_file)?, tokio::runtime::Runtime::new()?);
-    let (history, honest_count) = (scenario.build_history_options()?, scenario.nodes.count_honest());
+    let (history, peers) = (scenario.build_history_options()?, scenario.build_role_options(ListedRole::Peer));
     let options = DevnetOptions {
         history_directory: paths.chain_directory.clone(),
-        adversaries: scenario.list_adversaries(),
+        adversaries: peers.adversaries,
+        monitors: scenario.build_role_options(ListedRole::Monitor),
+        entries: scenario.build_role_options(ListedRole::Entry),
         mining_interval: scenario.chain.mining_interval,
-        ..DevnetOptions::new(&paths.executable, &paths.directory, history, honest_count)
+        ..DevnetOptions::new(&paths.executable, &paths.directory, history, peers.honest_count)
     };
-    tracing::info!("preparing the chain and {} nodes", scenario.nodes.count);
+    tracing::info!("preparing the chain and {} nodes", scenario.nodes.count_nodes());
     let mut network =
         Network::start(scenario, &options, recorder.clone(), runtime.handle().clone(), interrupt.clone())?;
     let run_result =
         run_timeline(scenario, &mut network, &paths.executable).and_then(|()| network.recover_nodes());
     interrupt.check()?;
 
-    tracing::info!("checking the history and {honest_count} disks");
+    tracing::info!("checking the history and {} disks", network.honest_nodes.len());
     network.record_nodes()?;
     recorder.flush()?;
     let mut evidence = Evidence::read_files(&[recorder.path()])?;

@@ -1,10 +1,6 @@
 //! A scenario's node processes, and the faults that act on them.
 
-use std::{
-    collections::{HashMap, hash_map::Entry},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use superblock_chain::ChainView;
@@ -21,7 +17,6 @@ use superblock_testkit::{
     generator::get_unix_time,
     hostile_peer::{Behaviour, HostilePeers},
     interrupt::Interrupt,
-    link::{Link, LinkProfile, LinkProxy},
 };
 use tokio::runtime::Handle;
 
@@ -29,10 +24,12 @@ use super::{
     Scenario,
     event::Disk,
     fault_setup::{assign_cores, enable_machine_faults, start_hostile_peers},
+    links::NodeLinks,
 };
 use crate::{
     cores::BusyThreads,
     devnet::{Devnet, DevnetOptions},
+    load::UnreachableKeys,
     reorg::{REORG_ATTEMPT_COUNT, Reorg},
 };
 
@@ -44,14 +41,16 @@ pub(super) struct Network {
     pub devnet: Devnet,
     /// The heaviest chain before the start.
     pub initial_chain: Arc<StoreView>,
-    pub honest_count: usize,
+    /// The indexes of the honest peers, monitors and entries.
+    pub honest_nodes: Vec<usize>,
     pub recorder: Recorder,
     pub runtime: Handle,
     pub interrupt: Interrupt,
     pub hostile_peers: Option<HostilePeers>,
-    /// With the indexes of the dialing and the listening node.
-    proxies: Vec<([usize; 2], LinkProxy)>,
-    /// By honest node, its side of the partition.
+    /// The nodes that are cut off.
+    pub unreachable_keys: UnreachableKeys,
+    links: NodeLinks,
+    /// By node, its side of the partition.
     sides: Vec<Option<usize>>,
     is_paused: Vec<bool>,
     next_branch_seed: u64,
@@ -68,64 +67,40 @@ impl Network {
         interrupt: Interrupt,
     ) -> anyhow::Result<Self> {
         let mut devnet = Devnet::prepare(options, &interrupt)?;
-        let has_proxies = scenario.nodes.link != LinkProfile::default()
-            || scenario
-                .events
-                .iter()
-                .any(|event| matches!(event.get_ref().action, super::Action::Partition { .. }));
-        let (mut proxies, mut chains) = (Vec::new(), Vec::new());
-        for (index, node) in devnet.nodes[..options.honest_count].iter_mut().enumerate() {
+        let mut chains = Vec::new();
+        for node in devnet.nodes.iter_mut().filter(|node| node.role.is_honest()) {
             chains.push(StoreView::open(node.get_data_directory())?);
             // The history comes from the nodes' logs, whatever this process's log level is.
             node.arguments.splice(0..0, ["env".to_owned(), "RUST_LOG=info".to_owned()]);
             node.arguments.push("--json".to_owned());
-            if has_proxies {
-                node.arguments.push("--no-discovery".to_owned());
-                let mut proxied_peers = HashMap::new();
-                let relayed_peers = node.network.iter_mut().flat_map(|network| &mut network.peers);
-                for peer in node.peers.iter_mut().chain(relayed_peers) {
-                    let target = devnet
-                        .network
-                        .peers
-                        .iter()
-                        .position(|listed| listed == peer)
-                        .with_context(|| format!("peer {peer} is not in the devnet"))?;
-                    if let Entry::Vacant(entry) = proxied_peers.entry(target) {
-                        let link =
-                            Link::new(scenario.nodes.link, scenario.seed.wrapping_add(proxies.len() as u64));
-                        let proxy = runtime.block_on(LinkProxy::start(peer.clone(), link, Duration::ZERO))?;
-                        entry.insert(proxy.peer().clone());
-                        proxies.push(([index, target], proxy));
-                    }
-                    *peer = proxied_peers[&target].clone();
-                }
-            }
         }
+        let links = runtime.block_on(NodeLinks::start(scenario, &mut devnet))?;
         let busy_threads = assign_cores(scenario, &mut devnet)?;
         enable_machine_faults(scenario, &mut devnet)?;
         let hostile_peers = runtime.block_on(start_hostile_peers(scenario, &mut devnet, &recorder))?;
         devnet.start_nodes(&interrupt)?;
         Ok(Self {
             is_paused: vec![false; devnet.nodes.len()],
+            sides: vec![None; devnet.nodes.len()],
+            honest_nodes: devnet.list_honest_nodes(),
             devnet,
             initial_chain: chains
                 .into_iter()
                 .max_by_key(|chain| chain.tip_height())
                 .context("no honest node")?,
-            honest_count: options.honest_count,
             recorder,
             runtime,
             interrupt,
             hostile_peers,
-            proxies,
-            sides: vec![None; options.honest_count],
+            unreachable_keys: UnreachableKeys::default(),
+            links,
             next_branch_seed: scenario.seed,
             _busy_threads: busy_threads,
         })
     }
 
     pub(super) fn record_fault(&self, action: &str, nodes: &[usize]) {
-        let nodes = nodes.iter().map(|node| self.devnet.network.peers[*node].key).collect();
+        let nodes = nodes.iter().map(|node| self.devnet.nodes[*node].peer_address().key).collect();
         let fault =
             FaultRecord { time_us: get_unix_micros(), action: action.to_owned(), nodes, heights: None };
         self.recorder.write_record(&Record::Fault(fault));
@@ -212,15 +187,38 @@ impl Network {
         Ok(())
     }
 
-    /// Without `sides` this heals the network.
+    /// Without `sides` this ends the partition.
     pub(super) fn set_partition(&mut self, sides: &[Vec<usize>]) {
         for (node, side) in self.sides.iter_mut().enumerate() {
             *side = sides.iter().position(|nodes| nodes.contains(&node));
         }
-        for ([source, target], proxy) in &self.proxies {
-            // A hostile node is on no side.
-            proxy.set_blocked(self.sides.get(*target).is_some_and(|side| *side != self.sides[*source]));
-        }
+        self.update_links();
+    }
+
+    pub(super) fn cut_off_nodes(&mut self, nodes: &[usize]) {
+        let addresses = self.devnet.list_addresses(nodes.iter().copied());
+        self.unreachable_keys.write().extend(addresses.iter().map(|address| address.key));
+        self.update_links();
+    }
+
+    pub(super) fn heal_links(&mut self) {
+        self.unreachable_keys.write().clear();
+        self.set_partition(&[]);
+    }
+
+    fn is_cut_off(&self, node: usize) -> bool {
+        self.unreachable_keys.read().contains(&self.devnet.nodes[node].peer_address().key)
+    }
+
+    fn is_separated(&self, nodes: [usize; 2]) -> bool {
+        // A hostile node is on no side.
+        let are_honest = nodes.iter().all(|node| self.devnet.nodes[*node].role.is_honest());
+        (nodes[0] != nodes[1] && nodes.iter().any(|node| self.is_cut_off(*node)))
+            || (are_honest && self.sides[nodes[0]] != self.sides[nodes[1]])
+    }
+
+    fn update_links(&self) {
+        self.links.block_links(|nodes| self.is_separated(nodes));
     }
 
     pub(super) fn is_running(&self, node: usize) -> bool {
@@ -231,17 +229,19 @@ impl Network {
     /// heaviest running node on its side has on disk now.
     pub(super) fn wait_until_caught_up(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
         let mut works = Vec::new();
-        for node in (0..self.honest_count).filter(|node| self.is_running(*node)) {
+        for node in self.honest_nodes.iter().copied().filter(|node| self.is_running(*node)) {
             // A node that has just started on an empty disk has no chain yet.
             if let Ok(view) = StoreView::open(self.devnet.nodes[node].get_data_directory()) {
                 // A node whose clock was ahead removes its blocks from the future.
                 let tip = view.read_tip()?.header;
                 let is_due = tip.timestamp <= get_unix_time() + MAXIMUM_CLOCK_DRIFT.as_secs();
-                works.extend(is_due.then_some((self.sides[node], tip.work)));
+                works.extend(is_due.then_some((node, tip.work)));
             }
         }
         for &node in nodes {
-            let side_works = works.iter().filter(|(side, _)| self.sides.get(node) == Some(side));
+            let side_works = works
+                .iter()
+                .filter(|(other, _)| self.honest_nodes.contains(&node) && !self.is_separated([node, *other]));
             let work = side_works.map(|(_, work)| *work).max().unwrap_or(0);
             if self.is_running(node) {
                 self.devnet.nodes[node]
@@ -254,8 +254,8 @@ impl Network {
 
     /// Ends every fault, and waits until all honest nodes have caught up.
     pub(super) fn recover_nodes(&mut self) -> anyhow::Result<()> {
-        let nodes: Vec<_> = (0..self.honest_count).collect();
-        self.set_partition(&[]);
+        let nodes = self.honest_nodes.clone();
+        self.heal_links();
         self.set_paused(&nodes, false)?;
         self.step_clocks(&nodes, 0)?;
         self.set_logs_blocked(&nodes, false)?;
@@ -272,7 +272,7 @@ impl Network {
         self.devnet.nodes.iter().try_for_each(|node| node.wait_until_paused())?;
         self.devnet.nodes.iter_mut().try_for_each(|node| node.kill())?;
         let mut inspector = DiskInspector::default();
-        for node in &self.devnet.nodes[..self.honest_count] {
+        for node in self.devnet.nodes.iter().filter(|node| node.role.is_honest()) {
             self.interrupt.check()?;
             self.recorder
                 .write_record(&inspector.inspect_disk(node.peer_address().key, &node.get_data_directory()));

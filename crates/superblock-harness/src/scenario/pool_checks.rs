@@ -80,7 +80,7 @@ impl Network {
     /// Returns the running flood once it has filled nine tenths of the pool of each of `nodes`.
     pub(super) fn fill_pools(&self, flood: &PoolFlood, nodes: &[usize]) -> anyhow::Result<Runtime> {
         let network = &self.devnet.network;
-        let targets: Vec<_> = nodes.iter().map(|node| network.peers[*node].clone()).collect();
+        let targets = self.devnet.list_addresses(nodes.iter().copied());
         let genesis = Announcement::read(&StoreView::from_genesis(&network.consensus), SyncStatus::Behind)?;
         let (senders, start_time) = (flood.start_senders(&targets, &genesis)?, Instant::now());
         for &node in nodes {

@@ -39,13 +39,14 @@ pub(super) fn run_timeline(
         chain: Some(network.initial_chain.clone()),
         seed: scenario.seed,
     };
-    let urls = network.devnet.nodes[..network.honest_count].iter().map(|node| node.get_http_url());
+    let urls = network.honest_nodes.iter().map(|node| network.devnet.nodes[*node].get_http_url());
     let sampler = MetricsSampler::start(urls.collect(), network.recorder.clone());
     let affected_nodes = scenario.list_affected_nodes(|_| true).into_iter();
     let _samplers: Vec<_> = affected_nodes
         .map(|node| sample_problems(&network.devnet.nodes[node], network.recorder.clone()))
         .collect();
-    let load = Load::start(options, &network.recorder, &network.runtime)?;
+    let unreachable_keys = network.unreachable_keys.clone();
+    let load = Load::start_with_outages(options, unreachable_keys, &network.recorder, &network.runtime)?;
     let mut timeline = Timeline {
         network,
         groups,
@@ -63,7 +64,8 @@ pub(super) fn run_timeline(
 fn list_peers(scenario: &Scenario, network: &Network) -> Vec<LoadPeer> {
     let mut ranks: Vec<_> = (0..scenario.nodes.count).collect();
     ranks.shuffle(&mut Pcg64Mcg::seed_from_u64(scenario.seed));
-    let addresses = network.devnet.network.peers.iter().cloned().enumerate();
+    ranks.resize(network.devnet.nodes.len(), 0);
+    let addresses = network.devnet.list_addresses(0..ranks.len()).into_iter().enumerate();
     let peers = addresses.map(|(index, address)| LoadPeer {
         extra_delay: scenario
             .nodes
@@ -72,7 +74,7 @@ fn list_peers(scenario: &Scenario, network: &Network) -> Vec<LoadPeer> {
             .filter(|entry| entry.nodes.contains(&index))
             .map(|entry| entry.delay)
             .sum(),
-        is_honest: index < network.honest_count,
+        is_honest: network.devnet.nodes[index].role.is_honest(),
         ..LoadPeer::new(address, ranks[index], scenario.nodes.zipf_exponent)
     });
     peers.collect()
@@ -101,7 +103,7 @@ impl Timeline<'_> {
     }
 
     fn resolve_nodes(&self, nodes: Option<&Vec<usize>>) -> Vec<usize> {
-        nodes.cloned().unwrap_or_else(|| (0..self.network.honest_count).collect())
+        nodes.cloned().unwrap_or_else(|| self.network.honest_nodes.clone())
     }
 
     fn perform_action(&mut self, action: &Action) -> anyhow::Result<()> {
@@ -143,8 +145,9 @@ impl Timeline<'_> {
             }
             Action::Heal {} => {
                 self.network.record_fault(action.into(), &[]);
-                self.network.set_partition(&[]);
+                self.network.heal_links();
             }
+            Action::CutOff { nodes } => self.network.cut_off_nodes(&self.begin_fault(action, Some(nodes))),
             Action::StepClock { nodes, offset_seconds } => {
                 self.network.step_clocks(&self.begin_fault(action, Some(nodes)), *offset_seconds)?
             }
@@ -170,7 +173,7 @@ impl Timeline<'_> {
             &Action::RequestFlood { ref nodes, kind, address_count, socket_count } => {
                 let Network { devnet, initial_chain, .. } = &*self.network;
                 let nodes = self.begin_fault(action, nodes.as_ref());
-                let targets: Vec<_> = nodes.iter().map(|node| devnet.network.peers[*node].clone()).collect();
+                let targets = devnet.list_addresses(nodes);
                 let options = FloodOptions { kind, address_count, socket_count, thread_count: 1 };
                 self.request_flood =
                     Some(RequestFlood::start(options, &targets, &devnet.network.peers, &**initial_chain)?);
@@ -178,7 +181,7 @@ impl Timeline<'_> {
             Action::Flood { nodes, idle_count, slow_count } => {
                 let Network { devnet, runtime, .. } = &*self.network;
                 let nodes = self.begin_fault(action, nodes.as_ref());
-                let targets: Vec<_> = nodes.iter().map(|node| devnet.network.peers[*node].clone()).collect();
+                let targets = devnet.list_addresses(nodes);
                 self.flood =
                     start_flood(&targets, devnet.network.genesis_hash(), [*idle_count, *slow_count], runtime);
             }

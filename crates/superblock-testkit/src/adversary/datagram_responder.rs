@@ -68,7 +68,15 @@ impl HostileSource {
         seed: u64,
     ) -> Vec<(Duration, Vec<u8>)> {
         let Some(mut request) = DatagramRequest::decode(datagram) else { return Vec::new() };
-        let (fault, mut random) = (self.choose_datagram_fault(), Pcg64Mcg::seed_from_u64(seed));
+        // A fault in these replies would only show a client that the node is hostile before the draw.
+        let is_entry_request = matches!(
+            request,
+            DatagramRequest::Hello { .. }
+                | DatagramRequest::Attest { .. }
+                | DatagramRequest::Attestation { .. }
+        );
+        let fault = if is_entry_request { DatagramFault::None } else { self.choose_datagram_fault() };
+        let mut random = Pcg64Mcg::seed_from_u64(seed);
         if let DatagramRequest::Query { tag, tip, offset, length, request, .. } = &request {
             // A repeated query gets the same script.
             let mix_byte = |seed: u64, byte| seed.wrapping_mul(257).wrapping_add(u64::from(byte));

@@ -6,7 +6,8 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use superblock_client_core::sync::SyncOptions;
 use superblock_wire::{
-    KeyPair, Request, RespondError, Response, StreamResponder, build_unknown_tip, encode, message::ShortHash,
+    KeyPair, Request, RespondError, Response, StreamResponder, TipSource, build_unknown_tip, encode,
+    message::ShortHash,
 };
 
 use super::{
@@ -18,6 +19,10 @@ const RESPONSE_DELAY_SHARE: f64 = 0.9;
 /// The part of the client's window after which a late claim is sent. The rest covers the client's
 /// wait for a datagram, and the handshake.
 const CLAIM_DELAY_SHARE: f64 = 0.7;
+
+fn names_tip(request: &Request) -> bool {
+    matches!(request, Request::Batch { tip: Some(_), .. } | Request::SignedBatch { .. })
+}
 
 /// The state of one connection.
 pub struct Session {
@@ -68,6 +73,10 @@ impl Session {
         if self.has_ended {
             return Vec::new();
         }
+        if let Request::Attest(request) = request {
+            let response = Response::Attestations(self.source.relay_attestations(request));
+            return vec![Action::Send(encode(&response))];
+        }
         let mut actions = self.build_actions(request.clone()).unwrap_or_else(|_| vec![Action::Close]);
         let is_first = !std::mem::replace(&mut self.has_started, true);
         if let Some(first_action) = self.choose_first_action(request).filter(|_| is_first) {
@@ -105,7 +114,7 @@ impl Session {
 
     /// Returns the step that the datagram fault puts before a connection's first response.
     fn choose_first_action(&self, request: &Request) -> Option<Action> {
-        let is_claim = !matches!(request, Request::Batch { tip: Some(_), .. });
+        let is_claim = !names_tip(request);
         match (self.source.adversary().datagram_fault(), is_claim) {
             (DatagramFault::RefuseStream, _) | (DatagramFault::ResetStream, false) => Some(Action::Close),
             (DatagramFault::SilentStream, false) => Some(Action::StaySilent),
@@ -116,7 +125,8 @@ impl Session {
     }
 
     fn build_actions(&mut self, request: Request) -> Result<Vec<Action>, RespondError> {
-        let names_tip = matches!(request, Request::Batch { tip: Some(_), .. });
+        let names_tip = names_tip(&request);
+        let nonce = if let Request::SignedBatch { nonce, .. } = request { Some(nonce) } else { None };
         let Some(requests) = self.responder.unpack_request(&self.source, request)? else {
             return Ok(vec![Action::Send(encode(&build_unknown_tip(&self.source)))]);
         };
@@ -131,7 +141,10 @@ impl Session {
             }
             for mut response in self.responder.build_responses(&self.source, &request)? {
                 tip.adapt_response(&request, &mut response)?;
-                let is_claim = matches!(response, Response::Claim(_) | Response::Details { .. });
+                let is_claim = matches!(
+                    response,
+                    Response::Claim(_) | Response::SignedClaim { .. } | Response::Details { .. }
+                );
                 self.response_count += u64::from(!is_claim);
                 let index = if is_claim { 0 } else { self.response_count };
                 let is_refuting = fault != Fault::None && tip.is_refuting(&request, &response);
@@ -147,10 +160,13 @@ impl Session {
         });
         if is_withdrawn && names_tip && self.source.advance_past(&tip.prover.tip().hash) {
             let delay = (fault == Fault::ClaimsInTurn).then_some(Action::Delay(delay));
-            return Ok(delay
-                .into_iter()
-                .chain([Action::Send(encode(&build_unknown_tip(&self.source)))])
-                .collect());
+            let response = match nonce {
+                Some(nonce) => {
+                    self.responder.build_responses(&self.source, &Request::SignedClaim { nonce })?.remove(0)
+                }
+                None => build_unknown_tip(&self.source),
+            };
+            return Ok(delay.into_iter().chain([Action::Send(encode(&response))]).collect());
         }
         let mut context = FaultContext {
             prover: &tip.prover,

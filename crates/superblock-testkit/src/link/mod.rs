@@ -5,11 +5,13 @@
 //! round trip, which gives both ends the same intervals between messages as a symmetric delay.
 
 mod datagram;
+mod forwarder;
 mod proxy;
 mod stream;
 
 use std::{io, sync::Arc, time::Duration};
 
+pub(crate) use forwarder::DatagramForwarder;
 use parking_lot::Mutex;
 pub use proxy::LinkProxy;
 use rand::{Rng, SeedableRng};

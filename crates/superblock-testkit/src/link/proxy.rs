@@ -1,8 +1,7 @@
 //! A loopback TCP and UDP proxy that puts a [`Link`] between two processes.
 
-use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
-use superblock_client::DatagramSocket;
 use superblock_net::dial::connect_tcp;
 use superblock_wire::{PeerAddress, datagram::MAXIMUM_DATAGRAM_SIZE};
 use tokio::{
@@ -12,10 +11,10 @@ use tokio::{
     task::JoinSet,
 };
 
-use super::{Link, UdpSockets, datagram::ShapedSocket};
+use super::{DatagramForwarder, Link, UdpSockets, datagram::ShapedSocket};
 use crate::port::ReservedPort;
 
-/// Forwards connections, and the datagrams of one socket, to one peer. Dropping it closes them.
+/// Forwards connections and datagrams to one peer. Dropping it closes them.
 #[derive(Debug)]
 pub struct LinkProxy {
     peer: PeerAddress,
@@ -34,10 +33,13 @@ impl LinkProxy {
             ..PeerAddress::new(target.key, listener.local_addr()?)
         };
         let (is_blocked, receiver) = watch::channel(false);
-        let upstream =
-            ShapedSocket::new(Box::<UdpSockets>::default(), link.clone(), Arc::new(move |_| extra_delay));
-        let mut tasks =
-            JoinSet::from_iter([forward_datagrams(socket, upstream, target.clone(), receiver.clone())]);
+        let mut tasks = JoinSet::from_iter([forward_datagrams(
+            socket,
+            target.clone(),
+            link.clone(),
+            extra_delay,
+            receiver.clone(),
+        )]);
         tasks.spawn(async move {
             let mut connections = JoinSet::new();
             loop {
@@ -68,25 +70,23 @@ impl LinkProxy {
     }
 }
 
-/// Replies go to the last sender.
 async fn forward_datagrams(
     socket: UdpSocket,
-    mut upstream: ShapedSocket,
     target: PeerAddress,
+    link: Link,
+    extra_delay: Duration,
     is_blocked: watch::Receiver<bool>,
 ) {
-    let (mut client, mut buffer) = (None, [0; MAXIMUM_DATAGRAM_SIZE]);
+    let (socket, mut buffer) = (Arc::new(socket), [0; MAXIMUM_DATAGRAM_SIZE]);
+    let mut forwarder = DatagramForwarder::new(socket.clone(), target, is_blocked.clone());
     loop {
-        tokio::select! {
-            result = socket.recv_from(&mut buffer) => if let Ok((length, sender)) = result && !*is_blocked.borrow() {
-                client = Some(sender);
-                upstream.send_datagram(&target, &buffer[..length]).ok();
-            },
-            (_, datagram) = poll_fn(|context| upstream.poll_datagram(context)) => {
-                if let Some(client) = client && !*is_blocked.borrow() {
-                    socket.try_send_to(&datagram, client).ok();
-                }
-            }
+        if let Ok((length, sender)) = socket.recv_from(&mut buffer).await
+            && !*is_blocked.borrow()
+        {
+            forwarder.forward_datagram(sender, &buffer[..length], || {
+                let inner = Box::<UdpSockets>::default();
+                Box::new(ShapedSocket::new(inner, link.clone(), Arc::new(move |_| extra_delay)))
+            });
         }
     }
 }
@@ -142,6 +142,25 @@ mod tests {
         server.send_to(&[9], sender).await?;
         for socket in [client, server].each_ref() {
             assert!(timeout(Duration::from_millis(100), socket.recv(&mut buffer)).await.is_err());
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn each_sender_gets_its_own_reply() -> io::Result<()> {
+        let bind_socket = || UdpSocket::bind((Ipv4Addr::LOCALHOST, 0));
+        let (clients, server) = ([bind_socket().await?, bind_socket().await?], bind_socket().await?);
+        let target = PeerAddress::new(KeyPair::generate().public_key(), server.local_addr()?);
+        let proxy = LinkProxy::start(target, Link::new(LinkProfile::default(), 1), Duration::ZERO).await?;
+        let (mut requests, mut buffer) = (Vec::new(), [0]);
+        for (client, value) in clients.iter().zip(0..) {
+            client.send_to(&[value], proxy.peer().to_socket_address().unwrap()).await?;
+            requests.push((server.recv_from(&mut buffer).await?.1, buffer));
+        }
+        for ((client, (sender, request)), value) in clients.iter().zip(requests).zip(0..) {
+            server.send_to(&request, sender).await?;
+            timeout(Duration::from_secs(30), client.recv(&mut buffer)).await??;
+            assert_eq!(buffer, [value]);
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::{path::PathBuf, thread, time::Duration};
 use anyhow::Context;
 use clap::builder::RangedU64ValueParser;
 use superblock_chain::ChainView;
-use superblock_harness::devnet::{Devnet, DevnetOptions, MAXIMUM_DEVNET_SIZE};
+use superblock_harness::devnet::{Devnet, DevnetOptions, MAXIMUM_DEVNET_SIZE, RoleOptions};
 use superblock_store::StoreView;
 use superblock_testkit::{
     adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, Fault, Strategy},
@@ -21,10 +21,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// Run a network of node processes on free loopback ports until SIGINT or SIGTERM.
 ///
 /// When every node is ready, DIRECTORY/network.toml and then DIRECTORY/devnet.json appear. A node
-/// that exits is not restarted. There are at most 2,000 nodes. Above 100, each relays only the claims of its seeds.
+/// that exits is not restarted. There are at most 2,000 nodes, or 100 with monitors or entries. Above 100, each relays only the claims of its seeds.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
-    superblock devnet --directory net --blocks 200000 --nodes 20 --hostile 7 --strategy superblock-fork &\n  \
+    superblock devnet --directory net --blocks 200000 --nodes 24 --monitors 3 --hostile 7 --strategy superblock-fork &\n  \
     superblock sync --network net/network.toml")]
 pub struct Arguments {
     /// Holds the history, keys, data directories and logs. An earlier run's are reused.
@@ -36,13 +36,19 @@ pub struct Arguments {
     /// Start from this output of `superblock generate` instead of a new history.
     #[arg(long, value_name = "DIRECTORY", conflicts_with = "block_count")]
     history_directory: Option<PathBuf>,
-    /// The number of nodes, hostile ones included.
+    /// The number of peers, hostile ones included.
     #[arg(long = "nodes", value_name = "COUNT", default_value_t = 20)]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(1..=MAXIMUM_DEVNET_SIZE as u64))]
     node_count: usize,
     /// The number of hostile nodes.
     #[arg(long = "hostile", value_name = "COUNT", default_value_t = 0)]
     hostile_count: usize,
+    /// The number of monitors, beyond --nodes. At most 7.
+    #[arg(long = "monitors", value_name = "COUNT", default_value_t = 0)]
+    monitor_count: usize,
+    /// The number of entries, beyond --nodes.
+    #[arg(long = "entries", value_name = "COUNT", default_value_t = 0)]
+    entry_count: usize,
     /// What the hostile nodes do.
     #[arg(long, value_name = "NAME", default_value = "superblock-fork")]
     strategy: Strategy,
@@ -59,7 +65,7 @@ pub struct Arguments {
     /// Keep the tip constant.
     #[arg(long)]
     no_mine: bool,
-    /// The mean time between blocks, over all honest nodes.
+    /// The mean time between blocks, over all honest peers.
     #[arg(long, value_name = "DURATION", default_value = "5s", conflicts_with = "no_mine")]
     #[arg(value_parser = superblock_node::duration::parse_duration)]
     mining_interval: Duration,
@@ -82,6 +88,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         history_directory: arguments.history_directory,
         honest_count,
         adversaries,
+        monitors: RoleOptions::new(arguments.monitor_count),
+        entries: RoleOptions::new(arguments.entry_count),
         mining_interval: (!arguments.no_mine).then_some(arguments.mining_interval),
     };
     let interrupt = Interrupt::register_signals()?;

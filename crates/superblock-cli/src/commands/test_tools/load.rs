@@ -20,7 +20,7 @@ use superblock_net::StoredFile;
 use superblock_node::duration::{DurationText, parse_duration};
 use superblock_store::StoreView;
 use superblock_testkit::{interrupt::Interrupt, link::LinkProfile};
-use superblock_wire::{NetworkFile, PeerAddress};
+use superblock_wire::{NetworkFile, PeerAddress, Roles};
 
 use super::check::print_report;
 use crate::output::{ExitStatus, Output};
@@ -45,7 +45,7 @@ pub struct Arguments {
     /// Keep the history for `superblock check`.
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
-    /// A node, as key@host:port. Replaces the network file's address book. A repeated key is a replica.
+    /// A node, as key@host:port. Replaces the network file's peers, monitors and entries. A repeated key is a replica.
     #[arg(long = "peer", value_name = "PEER")]
     peers: Vec<PeerAddress>,
     /// The base URL of a node's HTTP API, from which the report takes CPU time and memory. Repeatable.
@@ -168,7 +168,10 @@ impl Arguments {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
-    let network = NetworkFile::load(&arguments.network)?;
+    let mut network = NetworkFile::load(&arguments.network)?;
+    if !arguments.peers.is_empty() {
+        network.roles = Roles::default();
+    }
     let addresses = if arguments.peers.is_empty() { &network.peers } else { &arguments.peers };
     let group = arguments.build_group();
     group.check_settings(addresses.len())?;

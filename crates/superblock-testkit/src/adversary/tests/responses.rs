@@ -208,3 +208,45 @@ fn every_fault_changes_the_impostors_replies_to_queries() {
         assert_eq!(is_honest, fault == Fault::None, "{fault}");
     }
 }
+
+/// An unsigned claim, or silence towards a hello, would eliminate a staller before it has stalled anything.
+#[test]
+fn staller_signs_each_claim_over_noise_and_answers_as_an_entry() {
+    let (key_pair, genesis) = (create_key_pair(), HONEST.view().consensus().genesis().hash);
+    let verify_work = |actions: &[Action]| {
+        let Response::SignedClaim { signed, .. } = decode_last_response(actions) else {
+            panic!("{actions:?}")
+        };
+        signed
+            .verify(&genesis, &key_pair.public_key(), &key_pair.signing_key(), &NONCE)
+            .unwrap()
+            .0
+            .tip
+            .header
+            .work
+    };
+    let options = (0..).map(|seed| AdversaryOptions {
+        fault: Some(Fault::UnknownTip),
+        ..build_options(Strategy::Stall, seed)
+    });
+    let mut adversaries = options.map(|options| Adversary::build(options, HONEST.view().clone()).unwrap());
+    let adversary = adversaries.find(|adversary| adversary.variant().contains("FromResponse(1)")).unwrap();
+    let (mut session, work) = (start_session(&adversary), adversary.tip().work);
+    assert_eq!(
+        verify_work(&session.respond(&build_batch(None, &[Request::SignedClaim { nonce: NONCE }]))),
+        work
+    );
+    let requests = vec![encode(&Request::Ancestry { stored_height: 1 })];
+    let batch = Request::SignedBatch { nonce: NONCE, tip: shorten_hash(&adversary.tip().hash), requests };
+    assert!(verify_work(&session.respond(&batch)) > work);
+
+    let adversary = build_adversary(Strategy::Stall, Fault::Silence, DatagramFault::Ignore);
+    let request = Request::Attest(superblock_wire::relay::RelayRequest { nonce: NONCE, peers: Vec::new() });
+    assert!(matches!(
+        decode_last_response(&start_session(&adversary).respond(&request)),
+        Response::Attestations(_)
+    ));
+    let replies =
+        adversary.respond_to_datagram(&key_pair, &DatagramRequest::Hello { tag: Tag::default() }.encode(), 1);
+    assert!(matches!(DatagramReply::decode(&replies[0].1), Some(DatagramReply::Hello { .. })));
+}
