@@ -69,5 +69,5 @@ pub use scrub::{ScrubCursor, ScrubStep};
 pub use share::share_history;
 pub use space::SpaceReservation;
 pub use store::Store;
-pub use verify::Verification;
+pub use verify::{Verification, run_on_all_cores};
 pub use view::StoreView;

@@ -32,7 +32,7 @@ pub struct Verification {
 }
 
 /// Runs `job` in a pool, or else on the calling thread alone. The global pool of `rayon` panics if a thread is refused.
-fn run_on_all_cores<T: Send>(job: impl FnOnce() -> T + Send) -> T {
+pub fn run_on_all_cores<T: Send>(job: impl FnOnce() -> T + Send) -> T {
     static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| ThreadPoolBuilder::new().build().ok());
     if let Some(pool) = &*POOL {
         return pool.install(job);

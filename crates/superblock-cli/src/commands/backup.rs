@@ -14,7 +14,9 @@ use rayon::prelude::*;
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_node::{KEPT_CHAIN_PREFIX, verify_kept_chains};
-use superblock_store::{INCOMPLETE_BACKUP_FILE_NAME, LOG_FILE_NAME, SegmentReader, StoreView};
+use superblock_store::{
+    INCOMPLETE_BACKUP_FILE_NAME, LOG_FILE_NAME, SegmentReader, StoreView, run_on_all_cores,
+};
 use superblock_wire::PublicKey;
 
 use super::{
@@ -156,14 +158,15 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (start, path) = (Instant::now(), &arguments.output_directory);
     let view = StoreView::open(&arguments.data_directory)?;
     let backup = IncompleteBackup::begin(path)?;
-    let (Manifest { genesis_hash, tip, files, .. }, key) = match write_backup(&arguments, &view) {
-        Ok(result) => backup.finish().map(|()| result)?,
-        Err(error) => {
-            // After a failure here the directory stays marked as incomplete.
-            backup.remove_copies().and_then(|()| backup.finish()).ok();
-            return Err(error);
-        }
-    };
+    let (Manifest { genesis_hash, tip, files, .. }, key) =
+        match run_on_all_cores(|| write_backup(&arguments, &view)) {
+            Ok(result) => backup.finish().map(|()| result)?,
+            Err(error) => {
+                // After a failure here the directory stays marked as incomplete.
+                backup.remove_copies().and_then(|()| backup.finish()).ok();
+                return Err(error);
+            }
+        };
     let byte_count: u64 = files.values().map(|digest| digest.byte_count).sum();
     output.print_result(
         &json!({

@@ -16,6 +16,7 @@ use superblock_chain::ChainView;
 use superblock_net::StoredFile;
 use superblock_store::{
     DirectoryLock, LOG_FILE_NAME, LOG_LENGTH_FILE_NAME, SegmentReader, StoreError, StoreView,
+    run_on_all_cores,
 };
 use superblock_wire::{KeyPair, PublicKey};
 
@@ -186,7 +187,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
             .transpose()
     };
     let result: anyhow::Result<Vec<_>> =
-        copies.into_par_iter().with_max_len(1).filter_map(stage_copy).collect();
+        run_on_all_cores(|| copies.into_par_iter().with_max_len(1).filter_map(stage_copy).collect());
     let staged_names = result.with_context(describe_backup)?;
     if let Some((path, key_pair)) = key_file.as_ref().zip(missing_key) {
         key_pair.save(path)?;
@@ -203,7 +204,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
             "\nThe backup has no manifest, so restore cannot know whether the end of its chain is complete.";
     }
     if let Some(path) = &old_directory {
-        text += &format!("\nThe replaced files are in {}. Delete it once the node is ready.", path.display());
+        let advice = match path.join(DEFAULT_KEY_FILE_NAME).exists() {
+            true => {
+                "It has the directory's previous key, which is another one: keep that file if wallets know it"
+            }
+            false => "Delete it once the node is ready",
+        };
+        text += &format!("\nThe replaced files are in {}. {advice}.", path.display());
     }
     let report = json!({
         "path": data_directory,

@@ -13,7 +13,9 @@ use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_net::StoredFile;
 use superblock_node::verify_kept_chains;
-use superblock_store::{Defect, LOG_LENGTH_FILE_NAME, MANIFEST_FILE_NAME, StoreView, Verification};
+use superblock_store::{
+    Defect, LOG_LENGTH_FILE_NAME, MANIFEST_FILE_NAME, StoreView, Verification, run_on_all_cores,
+};
 use superblock_wire::NetworkFile;
 
 use self::node_files::{FileDefect, NodeFiles};
@@ -75,7 +77,7 @@ fn verify_manifest(directory: &Path) -> Option<Vec<FileDefect>> {
                     digest_file(&directory.join(name)).and_then(|digest| manifest.check_file(name, digest));
                 result.err().map(|error| create_defect(name, error))
             };
-            manifest.files.par_iter().filter_map(find_defect).collect()
+            run_on_all_cores(|| manifest.files.par_iter().filter_map(find_defect).collect())
         }
     })
 }

@@ -69,7 +69,12 @@ fn a_backup_of_a_mining_node_restores_its_key_and_a_tip_that_it_had() {
 
     workspace.write_file("data-0/1-1.overflow", "queued transactions");
     workspace.write_file("data-0/node.key", "another key");
-    assert_eq!(workspace.run_json(RESTORE_COMMAND, 0)["old_directory"], "data-0/old.1");
+    assert!(
+        workspace
+            .run_command(RESTORE_COMMAND, 0)
+            .stdout
+            .contains("data-0/old.1. It has the directory's previous key")
+    );
     assert_eq!(StoreView::open(workspace.get_path("data-0/old.1")).unwrap().get_tip(), view.get_tip());
     assert_eq!(workspace.read_file("data-0/old.1/node.key"), b"another key");
     assert_eq!(workspace.read_file("data-0/1-1.overflow"), b"queued transactions");
@@ -284,4 +289,20 @@ fn a_node_that_starts_on_a_copy_of_a_backup_removes_the_manifest() {
         network.workspace.run_json("verify-store --data-directory data-1", 0)["is_end_verified"],
         false
     );
+}
+
+#[test]
+fn a_backup_and_a_restore_need_no_further_thread() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 100 --output-directory data-0", 0);
+    let restore_command = "restore --backup-directory backup --data-directory restored";
+    for command_line in [BACKUP_COMMAND, "verify-store --data-directory backup", restore_command] {
+        // No thread can get a stack of 2^60 bytes.
+        let output = workspace
+            .build_command(command_line)
+            .env("RUST_MIN_STACK", (1u64 << 60).to_string())
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
 }
