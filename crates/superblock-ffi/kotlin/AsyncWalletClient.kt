@@ -26,6 +26,9 @@ class AsyncWalletClient(
     /** See [WalletClient.getStoredTip]. */
     suspend fun getStoredTip(): StoredTip? = runCall { client.getStoredTip() }
 
+    /** See [WalletClient.importPeerList]. */
+    suspend fun importPeerList(peerList: ByteArray): Boolean = runCall { client.importPeerList(peerList, it) }
+
     /** See [WalletClient.send]. */
     suspend fun send(
         transaction: ByteArray,

@@ -144,6 +144,17 @@ impl WalletClient {
         Ok(self.0.get_stored_tip()?.map(Into::into))
     }
 
+    /// Stores a signed `peer_list` from the app's own channel, without using the network. Returns false unless it is
+    /// newer than the wallet's list. It waits for a running call.
+    #[uniffi::method(default(cancellation = None))]
+    pub fn import_peer_list(
+        &self,
+        peer_list: Vec<u8>,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<bool, WalletError> {
+        run_started_call(create_offline_runtime(), cancellation, self.0.import_peer_list(&peer_list))
+    }
+
     /// Stores `transaction` and sends it to several peers, unless it is withdrawn. Later calls resend it until it is
     /// confirmed or withdrawn, also if the call is cancelled. Sending the same bytes again is safe.
     ///

@@ -14,7 +14,7 @@ pub enum WalletError {
     /// An argument is malformed.
     #[error("{0}")]
     InvalidArgument(String),
-    /// The network file is unreadable, invalid or has no peers.
+    /// The network file is unreadable, invalid, has no peers, or names no publisher for a list.
     #[error("{0}")]
     NetworkFile(String),
     /// The state file is inaccessible, corrupt, newer than this release, of another network or full of sends.
@@ -31,8 +31,12 @@ pub enum WalletError {
 impl From<ClientError> for WalletError {
     fn from(error: ClientError) -> Self {
         match error {
-            ClientError::NetworkFile(_) | ClientError::NoPeers => Self::NetworkFile(error.to_string()),
-            ClientError::Transaction(_) => Self::InvalidArgument(error.to_string()),
+            ClientError::NetworkFile(_) | ClientError::NoPeers | ClientError::NoPublisher => {
+                Self::NetworkFile(error.to_string())
+            }
+            ClientError::Transaction(_) | ClientError::PeerList(_) => {
+                Self::InvalidArgument(error.to_string())
+            }
             _ => Self::StateFile(error.to_string()),
         }
     }

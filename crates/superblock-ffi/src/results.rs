@@ -135,6 +135,12 @@ pub struct SyncResult {
     /// The stored sends that this call checked.
     #[uniffi(default = [])]
     sends: Vec<SentPayment>,
+    /// Whether a majority of the listed monitors was heard, so that the tip has at least their work.
+    #[uniffi(default = false)]
+    is_attested: bool,
+    /// The keys of the peers that the monitors' marks left out of the draw.
+    #[uniffi(default = [])]
+    excluded_peers: Vec<String>,
 }
 
 impl SyncResult {
@@ -186,6 +192,8 @@ impl From<SyncReport> for SyncResult {
             carrier: report.carrier.as_ref().map(get_code),
             list_version: report.list_version,
             sends: convert_all(report.sends),
+            is_attested: report.is_attested,
+            excluded_peers: report.excluded_peers.iter().map(ToString::to_string).collect(),
         }
     }
 }

@@ -22,6 +22,11 @@ public struct AsyncWalletClient: Sendable {
     try await runCall { _ in try client.getStoredTip() }
   }
 
+  /// See `WalletClient.importPeerList`.
+  public func importPeerList(peerList: Data) async throws -> Bool {
+    try await runCall { try client.importPeerList(peerList: peerList, cancellation: $0) }
+  }
+
   /// See `WalletClient.send`.
   public func send(
     transaction: Data, timeoutMs: UInt32 = defaultTimeoutMs, isFirstAttempt: Bool = false

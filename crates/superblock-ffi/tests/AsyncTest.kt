@@ -71,6 +71,8 @@ private suspend fun checkCalls(wallet: AsyncWalletClient) {
     check(wallet.send(transaction).isWithdrawn && wallet.listSends().isEmpty())
     checkEqual(listOf(wallet.resumeSend(transaction)), wallet.listSends())
     wallet.withdrawSend(sent.id)
+    check(runCatching { wallet.importPeerList(byteArrayOf()) }.exceptionOrNull() is WalletException.NetworkFile)
+    checkEqual(false to listOf<String>(), update.sync.isAttested to update.sync.excludedPeers)
     checkEqual(wallet.sync().verified?.tip, checkNotNull(wallet.getStoredTip()).tip)
 }
 

@@ -170,4 +170,4 @@ def test_repeat_without_file_descriptors_is_no_error(devnet: Devnet, state_path:
         result = client.send(b"pay 9")
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
-    assert result.status == SendStatus.UNKNOWN and result.save_error
+    assert result.status == SendStatus.PENDING and result.save_error

@@ -37,7 +37,13 @@ pub struct PeerRecord {
 
 /// The records of the peers about which anything is known. It never changes the order of a draw.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerMemory(BTreeMap<PublicKey, PeerRecord>);
+pub struct PeerMemory {
+    records: BTreeMap<PublicKey, PeerRecord>,
+    /// The keys that the monitors' marks excluded from the last sync. A send has no attestations of its own.
+    // Formats 3 and 4 of the state have only `records`, so format 5 stores this apart.
+    #[serde(skip)]
+    pub(crate) excluded_keys: BTreeSet<PublicKey>,
+}
 
 /// A time far in the future has expired too: the clock was wrong when it was recorded.
 fn is_within_days(recorded_time: u64, unix_time: u64, day_count: u8) -> bool {
@@ -68,14 +74,17 @@ impl PeerMemory {
     pub fn annotate_candidates(&self, candidates: &mut [Candidate], unix_time: u64) {
         let remembered = self.select_faulty_peers(candidates, unix_time, |_, record| [record.sync_fault]);
         for (index, candidate) in candidates.iter_mut().enumerate() {
-            let learned_key = self.0.get(&candidate.key).and_then(|record| record.signing_key);
+            let learned_key = self.records.get(&candidate.key).and_then(|record| record.signing_key);
             candidate.signing_key = learned_key.or(candidate.signing_key);
             candidate.is_remembered = remembered.contains(&index);
         }
     }
 
-    /// Records the faults and signing keys in the `outcome` of a sync of `candidates`.
+    /// Records the faults, exclusions and signing keys in the `outcome` of a sync of `candidates`.
     pub fn record_outcome(&mut self, candidates: &[Candidate], outcome: &SyncOutcome, unix_time: u64) {
+        if outcome.is_attested || outcome.result.is_ok() {
+            self.excluded_keys = outcome.excluded_peers.iter().map(|peer| candidates[*peer].key).collect();
+        }
         for report in &outcome.peers {
             let Candidate { key, signing_key, .. } = candidates[report.peer];
             if report.signing_key.is_some() && report.signing_key != signing_key {
@@ -88,16 +97,22 @@ impl PeerMemory {
     }
 
     /// Returns the indexes of the `candidates` that recently failed in a call about payments, or in a sync
-    /// unless `has_answered` holds for the index.
+    /// unless `has_answered` holds for the index. Excluded peers count before all others.
     pub fn list_unreliable_peers(
         &self,
         candidates: &[Candidate],
         unix_time: u64,
         has_answered: impl Fn(usize) -> bool,
     ) -> BTreeSet<usize> {
-        self.select_faulty_peers(candidates, unix_time, |index, record| {
+        let is_excluded = |index: &usize| self.excluded_keys.contains(&candidates[*index].key);
+        let faulty = self.select_faulty_peers(candidates, unix_time, |index, record| {
             [record.sync_fault.filter(|_| !has_answered(index)), record.payment_fault]
-        })
+        });
+        let excluded = (0..candidates.len()).filter(is_excluded);
+        excluded
+            .chain(faulty.into_iter().filter(|index| !is_excluded(index)))
+            .take(candidates.len() * 2 / 5)
+            .collect()
     }
 
     /// Returns the indexes of at most two fifths of `candidates`. Silence counts last, and otherwise the
@@ -107,9 +122,9 @@ impl PeerMemory {
         candidates: &[Candidate],
         unix_time: u64,
         list_faults: impl Fn(usize, &PeerRecord) -> [Option<FaultRecord>; N],
-    ) -> BTreeSet<usize> {
+    ) -> Vec<usize> {
         let rank_candidate = |(index, candidate): (usize, &Candidate)| {
-            let mut faults = list_faults(index, self.0.get(&candidate.key)?).into_iter().flatten();
+            let mut faults = list_faults(index, self.records.get(&candidate.key)?).into_iter().flatten();
             let fault = faults.find(|fault| fault.is_current(unix_time))?;
             Some((fault.is_silence, fault.unix_time, candidate.key, index))
         };
@@ -119,7 +134,7 @@ impl PeerMemory {
 
     /// Returns the record of `key`, which is created if necessary.
     pub fn get_record(&mut self, key: PublicKey) -> &mut PeerRecord {
-        self.0.entry(key).or_default()
+        self.records.entry(key).or_default()
     }
 
     /// Records that `key` had `fault` in a sync.
@@ -139,12 +154,12 @@ impl PeerMemory {
 
     /// Returns the time at which `key` last failed to deliver a list.
     pub fn get_list_failure_time(&self, key: &PublicKey) -> Option<u64> {
-        self.0.get(key)?.list_failure_time
+        self.records.get(key)?.list_failure_time
     }
 
     /// Returns whether a source that has failed to deliver a list can be asked again.
     pub fn is_list_retry_due(&self, unix_time: u64) -> bool {
-        let mut times = self.0.values().filter_map(|record| record.list_failure_time);
+        let mut times = self.records.values().filter_map(|record| record.list_failure_time);
         times.all(|time| time.abs_diff(unix_time) >= LIST_RETRY_SECONDS)
     }
 
@@ -155,6 +170,6 @@ impl PeerMemory {
 
     /// Drops the empty records, and those of keys that are no longer listed.
     pub fn prune_records(&mut self, is_listed: impl Fn(&PublicKey) -> bool) {
-        self.0.retain(|key, record| *record != PeerRecord::default() && is_listed(key));
+        self.records.retain(|key, record| *record != PeerRecord::default() && is_listed(key));
     }
 }

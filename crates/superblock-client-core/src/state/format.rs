@@ -11,7 +11,7 @@ use superblock_proof::Proof;
 use superblock_wire::{decode, encode};
 
 use super::{
-    SendLedger, Sends, SignedList, State, TipNotice,
+    SendLedger, SignedList, State,
     migration::{convert_version_1, convert_version_2, convert_version_3, convert_version_4},
 };
 use crate::{
@@ -61,7 +61,7 @@ impl ChainFields {
     }
 }
 
-/// Versions 3 and 4 differ only in their `ledger`.
+/// Versions 3 and 4 differ only in their `remainder`.
 #[derive(Serialize, Deserialize)]
 struct Body<L> {
     genesis_hash: Hash,
@@ -69,7 +69,7 @@ struct Body<L> {
     peer_memory: PeerMemory,
     peer_list: Option<SignedList>,
     is_udp_blocked: bool,
-    ledger: L,
+    remainder: L,
 }
 
 pub(super) fn check_network(genesis_hash: Hash, consensus: &Consensus) -> Result<(), FormatError> {
@@ -89,7 +89,12 @@ pub(super) fn encode_state(state: &State, ledger: &SendLedger, consensus: &Conse
         peer_memory: state.peer_memory.clone(),
         peer_list: state.peer_list.clone(),
         is_udp_blocked: state.is_udp_blocked,
-        ledger: (&ledger.sends, ledger.tip_notice, &ledger.state_recovery),
+        remainder: (
+            &ledger.sends,
+            ledger.tip_notice,
+            &ledger.state_recovery,
+            &state.peer_memory.excluded_keys,
+        ),
     };
     let content = [MAGIC, &[FORMAT_VERSION], &encode(&body)].concat();
     [&content[..], &Sha256::digest(&content)].concat()
@@ -98,19 +103,21 @@ pub(super) fn encode_state(state: &State, ledger: &SendLedger, consensus: &Conse
 pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State, SendLedger), FormatError> {
     let content =
         bytes.split_last_chunk::<32>().filter(|(content, hash)| Sha256::digest(content)[..] == hash[..]);
-    let (state, mut ledger) =
-        match content.and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first()) {
-            None => Err(FormatError::Corrupt(format!("its {} bytes have no valid checksum", bytes.len()))),
-            Some((1, body)) => Ok((convert_version_1(decode(body)?, consensus)?, SendLedger::default())),
-            Some((2, body)) => Ok((convert_version_2(decode(body)?, consensus)?, SendLedger::default())),
-            Some((3, body)) => convert_body(decode(body)?, consensus, convert_version_3),
-            Some((4, body)) => convert_body(decode(body)?, consensus, |_, old| convert_version_4(old)),
-            Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus, |_, fields| {
-                let (sends, tip_notice, state_recovery): (Sends, Option<TipNotice>, Option<String>) = fields;
-                SendLedger { chain: None, sends, tip_notice, state_recovery }
-            }),
-            Some((&version, _)) => Err(FormatError::Version(version)),
-        }?;
+    let (state, mut ledger) = match content
+        .and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first())
+    {
+        None => Err(FormatError::Corrupt(format!("its {} bytes have no valid checksum", bytes.len()))),
+        Some((1, body)) => Ok((convert_version_1(decode(body)?, consensus)?, SendLedger::default())),
+        Some((2, body)) => Ok((convert_version_2(decode(body)?, consensus)?, SendLedger::default())),
+        Some((3, body)) => convert_body(decode(body)?, consensus, |state, old| convert_version_3(state, old)),
+        Some((4, body)) => convert_body(decode(body)?, consensus, |_, old| convert_version_4(old)),
+        Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus, |state, fields| {
+            let (sends, tip_notice, state_recovery, excluded_keys) = fields;
+            state.peer_memory.excluded_keys = excluded_keys;
+            SendLedger { chain: None, sends, tip_notice, state_recovery }
+        }),
+        Some((&version, _)) => Err(FormatError::Version(version)),
+    }?;
     ledger.chain.clone_from(&state.chain);
     // Versions 3 and 4 could ignore the count.
     for send in ledger.sends.iter_mut() {
@@ -130,12 +137,12 @@ pub(super) fn is_same_version(valid_bytes: &[u8], corrupt_bytes: &[u8]) -> bool 
 fn convert_body<L>(
     body: Body<L>,
     consensus: &Consensus,
-    convert_ledger: impl FnOnce(&State, L) -> SendLedger,
+    convert_ledger: impl FnOnce(&mut State, L) -> SendLedger,
 ) -> Result<(State, SendLedger), FormatError> {
-    let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked, ledger } = body;
+    let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked, remainder } = body;
     check_network(genesis_hash, consensus)?;
     let chain = chain.map(|fields| fields.verify_chain(consensus)).transpose()?;
-    let state = State { chain, peer_memory, peer_list, is_udp_blocked };
-    let ledger = convert_ledger(&state, ledger);
+    let mut state = State { chain, peer_memory, peer_list, is_udp_blocked };
+    let ledger = convert_ledger(&mut state, remainder);
     Ok((state, ledger))
 }

@@ -352,3 +352,18 @@ async fn queries_and_resends_go_only_to_drawn_peers() {
             .is_empty())
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn send_avoids_the_peers_that_the_last_sync_excluded() {
+    let network = create_network(24);
+    for (marked_count, is_avoided) in [(9, true), (0, false)] {
+        mark_peers(&network, 0..3, 0..marked_count);
+        expect_verified(&network.open_client()).await;
+        assert!(network.open_client().sync(Duration::from_millis(1)).await.unwrap().result.is_err());
+        for byte in 0..10 {
+            assert!(network.open_client().send(&[byte], TIMEOUT).await.unwrap().accepted_peer_count >= 8);
+        }
+        let has_none = network.peers[..9].iter().all(|peer| peer.transactions.lock().unwrap().is_empty());
+        assert_eq!(has_none, is_avoided);
+    }
+}

@@ -30,6 +30,10 @@ class AsyncWalletClient:
         """Returns the last verified tip with its age, without using the network."""
         return await run_offline_call(self.client.get_stored_tip)
 
+    async def import_peer_list(self, peer_list: bytes) -> bool:
+        """Stores a signed list from the app's own channel, if it is newer than the wallet's."""
+        return await run_async(partial(self.client.import_peer_list, peer_list))
+
     async def send(
         self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS, is_first_attempt: bool = False
     ) -> SendResult:

@@ -3,7 +3,7 @@
 # The generated methods accept any `object` as `cancellation`.
 # mypy: disable-error-code="override"
 
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
 from functools import partial
 
@@ -44,6 +44,9 @@ class WalletClient(generated.WalletClient):
     def sync(self, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None) -> SyncResult:
         return run_interruptibly(partial(super().sync, timeout_ms), cancellation, self.restore_result)
 
+    def import_peer_list(self, peer_list: bytes, cancellation: Cancellation | None = None) -> bool:
+        return run_interruptibly(partial(super().import_peer_list, peer_list), cancellation, None)
+
     def send(
         self,
         transaction: bytes,
@@ -51,7 +54,8 @@ class WalletClient(generated.WalletClient):
         cancellation: Cancellation | None = None,
         is_first_attempt: bool = False,
     ) -> SendResult:
-        send_transaction, has_started = partial(super().send, transaction), False
+        send_transaction: Callable[..., SendResult] = partial(super().send, transaction)
+        has_started = False
 
         def run_send(child: Cancellation) -> SendResult:
             nonlocal has_started

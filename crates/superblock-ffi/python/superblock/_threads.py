@@ -67,7 +67,7 @@ def cancel_and_wait(cancellation: Cancellation, future: Future[Result] | None) -
 
 
 def run_interruptibly(
-    call: Callable[[Cancellation], Result], parent: Cancellation | None, undo: Callable[[Result], None]
+    call: Callable[[Cancellation], Result], parent: Cancellation | None, undo: Callable[[Result], None] | None
 ) -> Result:
     """Returns the result of `call`. An exception from a signal handler cancels it, but not `parent`.
 

@@ -52,6 +52,9 @@ let withdrawnAgain = try await wallet.withdrawSend(transactionId: sent.id)
 precondition(lateSend.isWithdrawn && withdrawnAgain == resumed, "\(lateSend)")
 let (lastSync, storedTip) = try await (wallet.sync(), wallet.getStoredTip())
 precondition(storedTip!.tip == lastSync.verified?.tip, "\(lastSync)")
+precondition(!lastSync.isAttested && lastSync.excludedPeers.isEmpty, "\(lastSync)")
+let imported = await Task { try await wallet.importPeerList(peerList: Data()) }.result
+guard case .failure(WalletError.NetworkFile) = imported else { fatalError("expected NetworkFile, got \(imported)") }
 
 // A task that is cancelled at any time either gets its update, or leaves it for the next wait.
 for index in 0..<100 {
