@@ -58,3 +58,17 @@ side-by-side measurement. They cannot lower the 99th percentile, which belongs t
 
 With the first 4 replies or one in 4, syncs took up to 21 s, because each lost flight chose another source and doubled the delay. Now a source that has sent a part of its
 answer is asked again at once, a fourth flight moves to a connection, and three silent relays bring the first connection one backoff forward.
+
+## The key of the relays' MACs
+
+0.4.0 derived it from an exchange of the two Noise keys, which the Noise specification reserves for Noise. No attack was known.
+
+| option | result |
+|---|---|
+| A third key for each node | No list carries it, so nodes would have to exchange and certify it. |
+| Sign the request that opens a link | Each forged request costs a verification before the scheduler. |
+| **An exchange of the two signing keys** | Chosen. Lists have them, and they are hashes of the private key. This also uses one key for two purposes; the documentation of `ed25519-dalek` supports it, advises a separate key, and cites an analysis. |
+| Drop the old MAC at once | Relays between releases would work, but without their priority under overload, for as long as independent operators take to upgrade. |
+| Always send both MACs | The Noise key would stay in use for ever. |
+
+So a node adds the old MAC only for a peer that has sent one. One node of 0.4.0 and two new ones each opened both inbound links within 8 s. Nodes still accept the old MAC; remove that with the support for 0.4.0.

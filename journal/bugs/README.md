@@ -134,7 +134,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [n30-reorg-on-full-disk](n30-reorg-on-full-disk.md) | N30: a reorg on a full disk lost transactions |
 | [n31-log-replaced-before-stop](n31-log-replaced-before-stop.md) | N31: a log that was replaced just before a stop lost blocks |
 | [n32-unreadable-pool](n32-unreadable-pool.md) | N32: an unreadable pool file counted as corrupt |
-| [n33-connect-filter-needs-capability](n33-connect-filter-needs-capability.md) | N33: some kernels filter connects only with a capability (open) |
+| [n33-connect-filter-needs-capability](n33-connect-filter-needs-capability.md) | N33: some kernels filter connects only with a capability (a limit) |
 | [n34-restored-pool-without-space](n34-restored-pool-without-space.md) | N34: a restored pool had no disk reservation |
 | [n35-late-insertion-corrupts-pool](n35-late-insertion-corrupts-pool.md) | N35: a stopping node corrupted its saved pool |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |

@@ -238,6 +238,11 @@ impl Measurement<'_> {
 }
 
 fn main() -> Result<()> {
+    // The shipped unit lacks this capability, with which some kernels also filter connects.
+    #[cfg(target_os = "linux")]
+    if rustix::process::geteuid().is_root() {
+        rustix::thread::remove_capability_from_bounding_set(rustix::thread::CapabilitySet::NET_ADMIN)?;
+    }
     let (arguments, cores, mut miss_count) = (Arguments::parse(), list_cores()?, 0);
     for &core_count in &arguments.core_counts {
         ensure!(core_count < cores.len(), "--cores has {core_count}, expected less than {}", cores.len());

@@ -8,7 +8,10 @@ use std::{
 };
 
 use clap::ValueEnum;
-use rustix::process::Signal;
+use rustix::{
+    process::Signal,
+    thread::{CapabilitySet, remove_capability_from_bounding_set},
+};
 use serde_json::Value;
 use superblock_harness::request_flood::{FloodKind, FloodOptions, RequestFlood};
 use superblock_net::StoredFile;
@@ -22,8 +25,11 @@ use superblock_wire::{
 
 use crate::support::{Process, Workspace, fetch_tip, read_metric, wait_until};
 
-/// Starts a node with `arguments`, in a shell that first runs `setup_command`.
+/// Starts a node with `arguments`, in a shell that first runs `setup_command`. As under the shipped unit, the node cannot
+/// filter connects on some kernels.
 fn start_node(workspace: &Workspace, setup_command: &str, arguments: &str) -> (Process, Value) {
+    // Only root may do this, and any other user lacks the capability already.
+    remove_capability_from_bounding_set(CapabilitySet::NET_ADMIN).ok();
     workspace.run_command("generate --blocks 1000 --output-directory history", 0);
     let script = format!(
         "{setup_command} && exec \"$0\" node --json --log-level error --network history/network.toml \
@@ -72,6 +78,22 @@ fn the_node_answers_every_kind_of_flood_and_a_wallet_meanwhile() {
         assert_eq!(read_metric(&node, r#"refused_connections_total{reason="invalid"}"#), 0, "{kind}");
         assert_eq!(read_metric(&node, r#"datagrams_total{outcome="invalid"}"#), 0, "{kind}");
     }
+}
+
+#[test]
+fn a_wallet_confirms_during_a_flood_of_connects_from_one_address() {
+    let workspace = Workspace::new();
+    let (_process, node) = start_node(&workspace, "true", "");
+    let peer = node["peer"].as_str().unwrap();
+    let options =
+        FloodOptions { kind: FloodKind::Handshake, address_count: 1, socket_count: 500, thread_count: 1 };
+    let chain = StoreView::open(workspace.get_path("history")).unwrap();
+    let _flood = RequestFlood::start(options, &[peer.parse().unwrap()], &[], &*chain).unwrap();
+    wait_for_increase(&node, "served_connections_total", 1000);
+    let id = superblock_testkit::generator::build_payment(1, 500, 0).compute_id();
+    let report = workspace
+        .run_json(&format!("confirm --network history/network.toml --peer {peer} --transaction {id}"), 0);
+    assert_eq!(report["payments"][0]["status"], "confirmed");
 }
 
 /// Starts a miner, and a ready node that has no other seed.

@@ -2,7 +2,8 @@
 //!
 //! The scheduler is fair only among the requests that it gets, and a full socket or listen backlog drops everyone's
 //! alike. A source that the scheduler mostly does not serve is therefore sampled before the socket, at twice
-//! the rate at which it is served. That costs it no reply.
+//! the rate at which it is served. That costs it no reply. If the kernel refuses the listener's filter, only the scheduler
+//! limits connections, after their accept.
 
 #[cfg(target_os = "linux")]
 mod program;
@@ -129,7 +130,7 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
 
 /// Adapts each of the `filters` of `socket` to its element of `counts`.
 fn update_socket(socket: &OwnedFd, filters: &mut [SourceFilter], counts: &[IntervalCounts]) {
-    static WARNING: Once = Once::new();
+    static WARNINGS: [Once; 3] = [const { Once::new() }; 3];
     let was_active = filters.iter().any(SourceFilter::is_active);
     filters.iter_mut().zip(counts).for_each(|(filter, counts)| *filter = filter.compute_next(counts));
     if filters.iter().any(SourceFilter::is_active) {
@@ -139,7 +140,13 @@ fn update_socket(socket: &OwnedFd, filters: &mut [SourceFilter], counts: &[Inter
             attach_filters(socket.into(), filters)
         });
         let Err(error) = result else { return };
-        WARNING.call_once(|| tracing::warn!(%error, "cannot filter a flood in the kernel"));
+        let kind = filters[0].kind;
+        WARNINGS[kind as usize].call_once(|| match kind {
+            PacketKind::Syn => {
+                tracing::warn!(%error, "cannot filter a flood of connects; some kernels need CAP_NET_ADMIN")
+            }
+            _ => tracing::warn!(%error, "cannot filter a flood of datagrams"),
+        });
         filters.iter_mut().for_each(|filter| *filter = SourceFilter::new(filter.kind));
     }
     if was_active {

@@ -1,4 +1,5 @@
-//! Compiles filters to classic BPF, which needs no privilege.
+//! Compiles filters to classic BPF. A UDP socket takes it without privilege. On some kernels, Linux 7.3 among them, a TCP
+//! socket takes it only with `CAP_NET_ADMIN`.
 
 use std::net::IpAddr;
 

@@ -247,27 +247,32 @@ mod kernel {
         }
     }
 
-    /// `SO_LOCK_FILTER` makes every kernel refuse the filter with the error that some give without `CAP_NET_ADMIN`.
+    /// The shipped unit grants no capability.
     #[test]
-    #[should_panic(expected = "N33: the flood's connect was accepted")]
-    fn a_flood_of_connects_is_limited_although_the_kernel_refuses_the_filter() {
-        use std::os::fd::AsRawFd;
+    fn without_capabilities_datagrams_are_filtered_and_a_refused_filter_drops_no_connect() {
+        use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
+        let run_without_capabilities = || {
+            let sets = CapabilitySets { effective: CapabilitySet::empty(), ..capabilities(None).unwrap() };
+            set_capabilities(None, sets).unwrap();
+            let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+            attach_filters((&socket).into(), &[create_filter(PacketKind::Data, "127.0.0.1", 0.0)]).unwrap();
 
-        use nix::libc::{SO_LOCK_FILTER, SOL_SOCKET, c_int, setsockopt};
-        let (listener, is_locked): (_, c_int) = (TcpListener::bind("127.0.0.1:0").unwrap(), 1);
-        let (value, length) = ((&raw const is_locked).cast(), size_of::<c_int>() as _);
-        // SAFETY: `value` points to `length` bytes that outlive the call.
-        #[expect(unsafe_code, reason = "socket2 lacks this option")]
-        let result = unsafe { setsockopt(listener.as_raw_fd(), SOL_SOCKET, SO_LOCK_FILTER, value, length) };
-        assert_eq!(result, 0);
-        let accepts = [([127, 0, 0, 1].into(), 1_000_000)].into();
-        let counts = [IntervalCounts { accepts, ..create_counts() }];
-        let mut filters = [SourceFilter::new(PacketKind::Syn)];
-        assert!(filters[0].compute_next(&counts[0]).get_probability([127, 0, 0, 1].into()) < 0.1);
-        update_socket(&listener.try_clone().unwrap().into(), &mut filters, &counts);
-        let address = listener.local_addr().unwrap();
-        let connect = |_| std::net::TcpStream::connect_timeout(&address, Duration::from_millis(900)).is_ok();
-        assert!(!(0..16).all(connect), "N33: the flood's connect was accepted");
+            let (listener, mut filters) =
+                (TcpListener::bind("127.0.0.1:0").unwrap(), [SourceFilter::new(PacketKind::Syn)]);
+            let is_permitted = attach_filters((&listener).into(), &filters).is_ok();
+            let counts =
+                [IntervalCounts { accepts: [([127, 0, 0, 1].into(), 1_000_000)].into(), ..create_counts() }];
+            update_socket(&listener.try_clone().unwrap().into(), &mut filters, &counts);
+            assert_eq!(filters[0].is_active(), is_permitted);
+            if !is_permitted {
+                std::net::TcpStream::connect_timeout(
+                    &listener.local_addr().unwrap(),
+                    Duration::from_secs(20),
+                )
+                .unwrap();
+            }
+        };
+        std::thread::spawn(run_without_capabilities).join().unwrap();
     }
 
     #[test]
