@@ -16,7 +16,7 @@
 | A key outside the data directory | `backup` reads the path that the node recorded. `restore` writes outside the directory only to `--key-file`, and never replaces that file. | Writing to the recorded path would let a file's contents direct a write by root. |
 | Two signed lists | The backup's replaces the directory's only if it has all its publishers, and more rotations or a higher version. | The higher version alone lets a retired key win. |
 
-`node.log-length` is gone, and a node no longer writes a marker for a chain that it sets aside. `node.peer-list` stays, because scripts that copy `node.*` would forget a rotation without it.
+`node.log-length` is gone. Removing the marker of a chain that was set aside was a wrong guess: only that shows the chain's loss before a backup. `node.peer-list` stays, because scripts that copy `node.*` would forget a rotation without it.
 
 A test kills each command, or fails it, at each of its file operations. It found that the first version took a failed `stat` of `node.key` for a missing file, and replaced the key without keeping it.
 

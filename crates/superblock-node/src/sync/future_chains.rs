@@ -5,13 +5,14 @@
 use std::{fs, path::Path, sync::Arc};
 
 use superblock_chain::{BlockRecord, ChainState, ChainView, Work};
+use superblock_net::FileAccess;
 use superblock_store::{Block, StoreError, StoreView, share_history};
 
 use super::SyncContext;
 
 /// A kept chain is a data directory whose name continues with its tip's timestamp, work and hash.
 pub const KEPT_CHAIN_PREFIX: &str = "future-chain-";
-/// Release 0.4.0 wrote an empty file with this before each kept chain's name, which shows that its backup lacks a chain.
+/// With this before its name, an empty file stands for each kept chain, and shows if a directory or a backup lacks it.
 const MARKER_PREFIX: &str = "node.";
 
 struct KeptChain {
@@ -31,7 +32,9 @@ pub(crate) fn remove_future_blocks(context: &SyncContext, latest_timestamp: u64)
         let add_context = |cause| StoreError::Io { operation: "create", path: path.clone(), cause };
         // An earlier copy of this chain may be partly deleted.
         directory.remove_subdirectory(&name).map_err(add_context)?;
-        share_history(directory.path(), &path)
+        share_history(directory.path(), &path)?;
+        let marker_name = format!("{MARKER_PREFIX}{name}");
+        directory.recreate_file(&marker_name, FileAccess::Public.to_mode()).map(drop).map_err(add_context)
     })
 }
 
