@@ -20,6 +20,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 pub use faults::Damage;
+use node::KEY_FILE_NAME;
 pub use node::{DevnetNode, MonitorStatus, NodeStatus, PeerStatus, Role};
 use process_group::ProcessGroup;
 use serde::{Deserialize, Serialize};
@@ -138,7 +139,7 @@ pub struct ManifestNode {
 /// The nodes of one devnet directory, which is locked until this value is dropped.
 #[derive(Debug)]
 pub struct Devnet {
-    /// The peers, the monitors and the entries. In each of these, the honest nodes come first.
+    /// The peers, the monitors and the entries. In each of these, the honest nodes come first. Backends follow.
     pub nodes: Vec<DevnetNode>,
     /// The network with every node in its address book or its roles.
     pub network: NetworkFile,
@@ -146,6 +147,7 @@ pub struct Devnet {
     history_directory: PathBuf,
     /// The work of the heaviest honest chain before the start.
     initial_work: Work,
+    process_group: Arc<ProcessGroup>,
     lock_file: File,
 }
 
@@ -177,17 +179,24 @@ impl Devnet {
         let history_directory = directory.join(HISTORY_DIRECTORY_NAME);
         history::prepare_history(options, &history_directory, interrupt)?;
         let network = NetworkFile::load(&history_directory.join(NETWORK_FILE_NAME))?;
-        let mut devnet =
-            Self { nodes: Vec::new(), network, directory, history_directory, initial_work: 0, lock_file };
-
         let process_group = Arc::new(ProcessGroup::create().context("cannot start /bin/sh")?);
+        let mut devnet = Self {
+            nodes: Vec::new(),
+            network,
+            directory,
+            history_directory,
+            initial_work: 0,
+            process_group,
+            lock_file,
+        };
+
         for (role, group) in groups {
             let hostile_nodes = group.adversaries.iter().map(|adversary| (Role::Hostile, Some(adversary)));
             for (role, adversary) in
                 std::iter::repeat_n((role, None), group.honest_count).chain(hostile_nodes)
             {
                 interrupt.check()?;
-                devnet.nodes.push(devnet.prepare_node(options, role, adversary, process_group.clone())?);
+                devnet.nodes.push(devnet.prepare_node(options, role, adversary)?);
             }
         }
         devnet.network.peers = devnet.list_addresses(0..peer_count);
@@ -218,20 +227,40 @@ impl Devnet {
         Ok(devnet)
     }
 
+    /// Appends a backend for the stopped hostile node with `index`, which is then honest until [`DevnetNode::set_schedule`].
+    pub fn add_backend(&mut self, options: &DevnetOptions, index: usize) -> anyhow::Result<()> {
+        let [directory, backend_directory] =
+            [index, self.nodes.len()].map(|index| self.get_node_directory(index));
+        fs::create_dir_all(&backend_directory)?;
+        fs::copy(directory.join(KEY_FILE_NAME), backend_directory.join(KEY_FILE_NAME))?;
+        let (mut backend, ring) =
+            (self.prepare_node(options, Role::Backend, None)?, self.list_honest_nodes());
+        let position = index.checked_rem(ring.len()).context("a backend needs an honest node")?;
+        let seeds = list_neighbors(position, ring.len()).chain([position]).map(|neighbor| ring[neighbor]);
+        (backend.peers, backend.network) = (self.list_addresses(seeds), self.nodes[index].network.clone());
+        let address = backend.peer_address().to_socket_address().expect("a devnet has only IP addresses");
+        self.nodes[index].arguments.extend([format!("--backend={address}"), "--audience=nobody".to_owned()]);
+        self.nodes.push(backend);
+        Ok(())
+    }
+
+    fn get_node_directory(&self, index: usize) -> PathBuf {
+        self.directory.join(format!("node-{index:02}"))
+    }
+
     fn prepare_node(
         &self,
         options: &DevnetOptions,
         role: Role,
         adversary: Option<&AdversaryOptions>,
-        process_group: Arc<ProcessGroup>,
     ) -> anyhow::Result<DevnetNode> {
         let format_path = |path: &Path| path.display().to_string();
-        let subcommand = if role.is_honest() { "node" } else { "hostile-node" };
-        let node_directory = self.directory.join(format!("node-{:02}", self.nodes.len()));
+        let subcommand = if role == Role::Hostile { "hostile-node" } else { "node" };
+        let node_directory = self.get_node_directory(self.nodes.len());
         let network_path = format_path(&node_directory.join(NETWORK_FILE_NAME));
         let arguments =
             vec![format_path(&options.executable), subcommand.into(), "--network".into(), network_path];
-        let mut node = DevnetNode::prepare(role, arguments, node_directory, process_group)?;
+        let mut node = DevnetNode::prepare(role, arguments, node_directory, self.process_group.clone())?;
         let data_directory = node.get_data_directory();
         match adversary {
             None => {
@@ -265,8 +294,8 @@ impl Devnet {
     /// writes the network file and the manifest.
     pub fn start_nodes(&mut self, interrupt: &Interrupt) -> anyhow::Result<()> {
         // Hostile nodes with one seed mine the same fork only if no honest node adds a block meanwhile.
-        for (is_honest, minimum_work) in [(false, 0), (true, self.initial_work)] {
-            let is_selected = |node: &&mut DevnetNode| node.role.is_honest() == is_honest;
+        for (is_hostile, minimum_work) in [(true, 0), (false, self.initial_work)] {
+            let is_selected = |node: &&mut DevnetNode| (node.role == Role::Hostile) == is_hostile;
             self.nodes.iter_mut().filter(is_selected).try_for_each(DevnetNode::start)?;
             for node in self.nodes.iter_mut().filter(is_selected) {
                 node.wait_until(|status| status.tip.work >= minimum_work, READINESS_TIMEOUT, interrupt)?;

@@ -16,12 +16,15 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use superblock_chain::BlockReference;
 use superblock_net::{StoredFile, load_or_generate_key};
-use superblock_testkit::{generator::NETWORK_FILE_NAME, interrupt::Interrupt, port::ReservedPort};
+use superblock_testkit::{
+    adversary::Schedule, generator::NETWORK_FILE_NAME, interrupt::Interrupt, port::ReservedPort,
+};
 use superblock_wire::{NetworkFile, PeerAddress};
 
 use super::{log_pipe::LogPipe, process_group::ProcessGroup};
-use crate::http::{fetch_body, find_metric_value};
+use crate::http::{fetch_body, find_metric_value, put_json};
 
+pub(super) const KEY_FILE_NAME: &str = "node.key";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time that a node gets between SIGTERM and SIGKILL.
@@ -41,12 +44,14 @@ pub enum Role {
     Monitor,
     /// A `superblock node` process that is listed as an entry.
     Entry,
+    /// An unlisted `superblock node` process with the key of a hostile node, which forwards to it while it acts honestly.
+    Backend,
 }
 
 impl Role {
-    /// Returns whether the node follows the protocol.
+    /// Returns whether the node's key follows the protocol.
     pub fn is_honest(self) -> bool {
-        self != Self::Hostile
+        !matches!(self, Self::Hostile | Self::Backend)
     }
 }
 
@@ -114,7 +119,7 @@ impl DevnetNode {
         process_group: Arc<ProcessGroup>,
     ) -> anyhow::Result<Self> {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
-        let key_path = directory.join("node.key");
+        let key_path = directory.join(KEY_FILE_NAME);
         let key_pair = load_or_generate_key(&key_path)?;
         let reserve_port = || ReservedPort::reserve().context("cannot reserve a loopback port");
         let ports = [reserve_port()?, reserve_port()?];
@@ -278,6 +283,11 @@ impl DevnetNode {
     /// Queries a monitor's readiness and marks.
     pub fn fetch_marks(&self) -> anyhow::Result<MonitorStatus> {
         Ok(serde_json::from_slice(&self.fetch_body("/v1/peers")?)?)
+    }
+
+    /// Sets when a hostile node with a backend is hostile.
+    pub fn set_schedule(&self, schedule: &Schedule) -> anyhow::Result<()> {
+        put_json(&(self.get_http_url() + "/v1/schedule"), schedule, HTTP_TIMEOUT)
     }
 
     /// Queries the value of the metric series `name`.

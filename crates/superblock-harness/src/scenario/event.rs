@@ -6,13 +6,13 @@ use anyhow::ensure;
 use serde::Deserialize;
 use superblock_checker::REPORT_DEADLINE_US;
 use superblock_node::duration::deserialize_duration;
-use superblock_testkit::hostile_peer::Behaviour;
+use superblock_testkit::{adversary::Audience, hostile_peer::Behaviour};
 use toml::Spanned;
 
 use super::{PaymentCheck, PoolFlood, Scenario};
 use crate::{
     devnet::Damage,
-    load::{MAXIMUM_RATE, check_range, find_group},
+    load::{MAXIMUM_RATE, check_duration, check_range, find_group},
     request_flood::FloodKind,
 };
 
@@ -100,6 +100,19 @@ pub enum Action {
     Corrupt { nodes: Vec<usize>, damage: Damage },
     /// Makes the hostile peers adopt `behaviour`, and also connect to `nodes` themselves.
     Misbehave { nodes: Option<Vec<usize>>, behaviour: Behaviour },
+    /// Makes `nodes`, by default all that start honest, hostile to `audience` for `duration` of each `period`, by default for
+    /// ever. Each starts `stagger` after the one before.
+    TurnHostile {
+        nodes: Option<Vec<usize>>,
+        #[serde(default)]
+        audience: Audience,
+        #[serde(default, deserialize_with = "deserialize_duration")]
+        duration: Option<Duration>,
+        #[serde(default, deserialize_with = "deserialize_duration")]
+        period: Option<Duration>,
+        #[serde(default, deserialize_with = "deserialize_duration")]
+        stagger: Duration,
+    },
 }
 
 /// The disk on which a node restarts.
@@ -195,6 +208,14 @@ impl Event {
                     "nodes.hostile_peer_count is 0, expected at least 1"
                 );
                 check_nodes(nodes).and(nodes.iter().flatten().try_for_each(check_honest))
+            }
+            Action::TurnHostile { nodes, stagger, .. } => {
+                let turning_nodes = scenario.nodes.list_turning_nodes();
+                ensure!(!turning_nodes.is_empty(), "no hostile node has starts_honest");
+                if let Some(node) = nodes.iter().flatten().find(|node| !turning_nodes.contains(node)) {
+                    anyhow::bail!("node {node} lacks starts_honest, expected one of {turning_nodes:?}");
+                }
+                check_nodes(nodes).and(check_duration("stagger", *stagger))
             }
             Action::Phase { name } => {
                 let is_repeated =

@@ -12,7 +12,10 @@ use superblock_chain::Parameters;
 use superblock_net::read_text_file;
 use superblock_node::duration::deserialize_duration;
 use superblock_testkit::{
-    adversary::{AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, Fault, Strategy},
+    adversary::{
+        AdversaryOptions, AttestationFault, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, Fault, MonitorFault,
+        Strategy,
+    },
     generator::{HashRateSchedule, HistoryOptions},
     link::LinkProfile,
 };
@@ -142,6 +145,16 @@ pub struct HostileSettings {
     /// Whether each node mines its own fork. Under `mixed` they always do.
     #[serde(default)]
     pub distinct_forks: bool,
+    /// Replaces the attestation fault that the seed selects.
+    pub attestation_fault: Option<AttestationFault>,
+    /// What they attest as monitors.
+    pub monitor_fault: Option<MonitorFault>,
+    /// Whether they send false complaints about the other peers.
+    #[serde(default)]
+    pub forges_complaints: bool,
+    /// Whether they are honest until a `turn_hostile` event.
+    #[serde(default)]
+    pub starts_honest: bool,
 }
 
 /// An addition to the round trip between some nodes and every client.
@@ -183,6 +196,19 @@ impl NodeSettings {
         for (role, count) in self.list_role_counts() {
             indexes.extend(first_index..first_index + self.count_honest(role));
             first_index += count;
+        }
+        indexes
+    }
+
+    /// Returns the indexes of the hostile nodes that start honest.
+    pub(super) fn list_turning_nodes(&self) -> Vec<usize> {
+        let (mut indexes, mut next_index) = (Vec::new(), 0);
+        for (role, _) in self.list_role_counts() {
+            next_index += self.count_honest(role);
+            for hostile in self.hostile.iter().filter(|hostile| hostile.role == role) {
+                indexes.extend((next_index..next_index + hostile.count).filter(|_| hostile.starts_honest));
+                next_index += hostile.count;
+            }
         }
         indexes
     }
@@ -318,6 +344,9 @@ impl Scenario {
                 fork_depth: hostile.fork_depth.unwrap_or(DEFAULT_FORK_DEPTH),
                 fault: hostile.fault,
                 has_forged_ancestors: hostile.forged_ancestors,
+                attestation_fault: hostile.attestation_fault,
+                monitor_fault: hostile.monitor_fault.unwrap_or(MonitorFault::Mixed),
+                forges_complaints: hostile.forges_complaints,
                 ..AdversaryOptions::new(hostile.strategy, first_seed.wrapping_add(index * seed_step))
             }));
         }

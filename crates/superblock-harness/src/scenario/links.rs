@@ -7,21 +7,23 @@ use std::{
 
 use anyhow::Context;
 use superblock_testkit::link::{Link, LinkProfile, LinkProxy};
+use tokio::runtime::Runtime;
 
 use super::{Action, Scenario};
-use crate::devnet::Devnet;
+use crate::devnet::{Devnet, Role};
 
 /// One proxy for each node and each address that it has.
-#[derive(Default)]
 pub(super) struct NodeLinks {
     /// By the indexes of the dialing and the listening node.
     proxies: HashMap<[usize; 2], LinkProxy>,
+    /// Not the clients' runtime, whose backlog would otherwise delay the traffic between nodes.
+    runtime: Runtime,
 }
 
 impl NodeLinks {
     /// Replaces the addresses that the stopped nodes have of each other, if `scenario` shapes or blocks any link.
-    pub(super) async fn start(scenario: &Scenario, devnet: &mut Devnet) -> anyhow::Result<Self> {
-        let mut links = Self::default();
+    pub(super) fn start(scenario: &Scenario, devnet: &mut Devnet) -> anyhow::Result<Self> {
+        let mut links = Self { proxies: HashMap::new(), runtime: Runtime::new()? };
         let mut actions = scenario.events.iter().map(|event| &event.get_ref().action);
         let is_blocking =
             |action: &Action| matches!(action, Action::Partition { .. } | Action::CutOff { .. });
@@ -48,12 +50,16 @@ impl NodeLinks {
                     Entry::Occupied(entry) => entry.into_mut(),
                     Entry::Vacant(entry) => {
                         let link = Link::new(scenario.nodes.link, seed);
-                        entry.insert(LinkProxy::start(address.clone(), link, Duration::ZERO).await?)
+                        entry.insert(links.runtime.block_on(LinkProxy::start(
+                            address.clone(),
+                            link,
+                            Duration::ZERO,
+                        ))?)
                     }
                 };
                 *address = proxy.peer().clone();
             }
-            node.arguments.extend(node.role.is_honest().then(|| "--no-discovery".to_owned()));
+            node.arguments.extend((node.role != Role::Hostile).then(|| "--no-discovery".to_owned()));
         }
         Ok(links)
     }

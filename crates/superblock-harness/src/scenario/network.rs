@@ -67,6 +67,11 @@ impl Network {
         interrupt: Interrupt,
     ) -> anyhow::Result<Self> {
         let mut devnet = Devnet::prepare(options, &interrupt)?;
+        scenario
+            .nodes
+            .list_turning_nodes()
+            .into_iter()
+            .try_for_each(|node| devnet.add_backend(options, node))?;
         let mut chains = Vec::new();
         for node in devnet.nodes.iter_mut().filter(|node| node.role.is_honest()) {
             chains.push(StoreView::open(node.get_data_directory())?);
@@ -74,7 +79,7 @@ impl Network {
             node.arguments.splice(0..0, ["env".to_owned(), "RUST_LOG=info".to_owned()]);
             node.arguments.push("--json".to_owned());
         }
-        let links = runtime.block_on(NodeLinks::start(scenario, &mut devnet))?;
+        let links = NodeLinks::start(scenario, &mut devnet)?;
         let busy_threads = assign_cores(scenario, &mut devnet)?;
         enable_machine_faults(scenario, &mut devnet)?;
         let hostile_peers = runtime.block_on(start_hostile_peers(scenario, &mut devnet, &recorder))?;

@@ -6,6 +6,7 @@ use anyhow::Context;
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use superblock_checker::recording::{PhaseRecord, Record, get_unix_micros};
+use superblock_testkit::adversary::Schedule;
 use tokio::task::JoinSet;
 
 use super::{Action, Scenario, flood::start_flood, network::Network, problem_sampler::sample_problems};
@@ -64,7 +65,7 @@ pub(super) fn run_timeline(
 fn list_peers(scenario: &Scenario, network: &Network) -> Vec<LoadPeer> {
     let mut ranks: Vec<_> = (0..scenario.nodes.count).collect();
     ranks.shuffle(&mut Pcg64Mcg::seed_from_u64(scenario.seed));
-    ranks.resize(network.devnet.nodes.len(), 0);
+    ranks.resize(scenario.nodes.count_nodes(), 0);
     let addresses = network.devnet.list_addresses(0..ranks.len()).into_iter().enumerate();
     let peers = addresses.map(|(index, address)| LoadPeer {
         extra_delay: scenario
@@ -88,7 +89,7 @@ impl Timeline<'_> {
             self.network.check_processes()?;
             let name: &str = (&event.action).into();
             tracing::info!("at {time:?}: {name}");
-            self.perform_action(&event.action)
+            self.perform_action(scenario, &event.action)
                 .with_context(|| format!("the {name} event at {time:?} failed"))?;
         }
         self.network.interrupt.sleep(scenario.duration - time)?;
@@ -106,7 +107,7 @@ impl Timeline<'_> {
         nodes.cloned().unwrap_or_else(|| self.network.honest_nodes.clone())
     }
 
-    fn perform_action(&mut self, action: &Action) -> anyhow::Result<()> {
+    fn perform_action(&mut self, scenario: &Scenario, action: &Action) -> anyhow::Result<()> {
         match action {
             Action::Phase { name } => {
                 self.sampler.read_now();
@@ -164,6 +165,14 @@ impl Timeline<'_> {
             Action::Misbehave { nodes, behaviour } => {
                 self.network.record_fault(action.into(), &[]);
                 self.network.set_behaviour(*behaviour, &self.resolve_nodes(nodes.as_ref()))?;
+            }
+            &Action::TurnHostile { ref nodes, audience, duration, period, stagger } => {
+                let nodes = nodes.clone().unwrap_or_else(|| scenario.nodes.list_turning_nodes());
+                let [duration, period] = [duration, period].map(|time| time.unwrap_or(Duration::MAX));
+                for (node, position) in self.begin_fault(action, Some(&nodes)).into_iter().zip(0..) {
+                    let schedule = Schedule { audience, delay: stagger * position, duration, period };
+                    self.network.devnet.nodes[node].set_schedule(&schedule)?;
+                }
             }
             Action::FloodPool(flood) => {
                 self.pool_flood =

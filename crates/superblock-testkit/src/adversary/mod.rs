@@ -7,6 +7,7 @@
 //! [`run_hostile_node`] serves an adversary on loopback sockets.
 
 mod action;
+mod attestation_fault;
 mod behaviour;
 mod cheap_forks;
 mod context;
@@ -17,6 +18,7 @@ mod fault;
 mod forged_chain;
 mod hostile_tip;
 mod miner;
+mod monitor_fault;
 mod node;
 mod options;
 mod padded_forks;
@@ -40,12 +42,14 @@ use superblock_proof::Prover;
 
 pub use self::{
     action::Action,
+    attestation_fault::AttestationFault,
     cheap_forks::{build_cheap_tip, count_future_steps},
     datagram_fault::DatagramFault,
     fault::{Fault, Responsiveness},
     forged_chain::ForgedChain,
     miner::HashMeter,
-    node::{HostileNodeOptions, run_hostile_node},
+    monitor_fault::MonitorFault,
+    node::{Audience, HostileNodeOptions, Schedule, run_hostile_node},
     options::{AdversaryOptions, BuildError, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, check_hash_share},
     query::convert_script,
     relay_fault::RelayFault,
@@ -194,6 +198,15 @@ impl Adversary {
     /// Returns what this adversary does with requests for relayed claims, which its seed selects.
     pub fn relay_fault(&self) -> RelayFault {
         RelayFault::VARIANTS[(self.options.seed % RelayFault::VARIANTS.len() as u64) as usize]
+    }
+
+    /// Returns what this adversary does as an entry. Unless its options say so, its seed selects that.
+    pub fn attestation_fault(&self) -> AttestationFault {
+        let faults = AttestationFault::VARIANTS;
+        // The offset separates this choice from that of the relay fault.
+        let index =
+            self.options.seed.wrapping_add(self.options.seed / faults.len() as u64) % faults.len() as u64;
+        self.options.attestation_fault.unwrap_or(faults[index as usize])
     }
 
     /// Returns false if the TCP port is closed.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use superblock_chain::ReadError;
 use superblock_client_core::sync::SyncOptions;
 
-use super::{DatagramFault, Fault, Strategy};
+use super::{AttestationFault, DatagramFault, Fault, MonitorFault, Strategy};
 
 /// The default number of honest blocks after the fork point.
 pub const DEFAULT_FORK_DEPTH: u64 = 50_000;
@@ -36,6 +36,12 @@ pub struct AdversaryOptions {
     /// Replaces the seed's choice of whether claims name honest blocks as their ancestors. The fork's own
     /// proof refutes such a claim, so no client adopts it, with or without an honest peer.
     pub has_forged_ancestors: Option<bool>,
+    /// Replaces the attestation fault that the seed selects.
+    pub attestation_fault: Option<AttestationFault>,
+    /// What it attests if it is listed as a monitor.
+    pub monitor_fault: MonitorFault,
+    /// Whether its node sends the monitors false complaints about the other peers.
+    pub forges_complaints: bool,
 }
 
 impl AdversaryOptions {
@@ -52,6 +58,9 @@ impl AdversaryOptions {
             fault: None,
             datagram_fault: None,
             has_forged_ancestors: None,
+            attestation_fault: None,
+            monitor_fault: MonitorFault::Mixed,
+            forges_complaints: false,
         }
     }
 
@@ -79,12 +88,16 @@ impl AdversaryOptions {
             ("--seed", self.seed.to_string()),
             ("--fork-depth", self.fork_depth.to_string()),
             ("--hash-share", self.hash_share.to_string()),
+            ("--monitor-fault", self.monitor_fault.to_string()),
         ];
         let fault = self.fault.map(|fault| ("--fault", fault.to_string()));
         let datagram_fault = self.datagram_fault.map(|fault| ("--datagram-fault", fault.to_string()));
         let ancestors = self.has_forged_ancestors.map(|value| ("--forged-ancestors", value.to_string()));
         let values = values.into_iter().chain(fault).chain(datagram_fault).chain(ancestors);
-        values.flat_map(|(flag, value)| [flag.to_owned(), value]).collect()
+        let values =
+            values.chain(self.attestation_fault.map(|fault| ("--attestation-fault", fault.to_string())));
+        let switches = self.forges_complaints.then(|| "--forge-complaints".to_owned());
+        values.flat_map(|(flag, value)| [flag.to_owned(), value]).chain(switches).collect()
     }
 }
 

@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Duration};
 use superblock_chain::Hash;
 use superblock_proof::{Prover, Update};
 use superblock_wire::{
-    Claim, ClaimDetails, KeyPair, TipSource,
+    Attestation, Claim, ClaimDetails, KeyPair, MAXIMUM_LIST_VERSION, RelayedAttestations, TipSource,
     datagram::SignedClaim,
     encode,
     message::{ShortHash, shorten_hash},
     relay::{RelayRequest, RelayedClaims, shorten_key},
 };
 
-use super::{Adversary, DatagramFault, Fault, hostile_tip::HostileTip};
+use super::{Adversary, AttestationFault, DatagramFault, Fault, hostile_tip::HostileTip};
 
 #[derive(Clone)]
 pub(super) struct HostileSource {
@@ -22,11 +22,21 @@ pub(super) struct HostileSource {
     pub tip_index: usize,
     /// The keys of a real node. Without them it omits every relayed claim, and the simulator applies its fault.
     pub relay_key_pair: Option<Arc<KeyPair>>,
+    /// Its own statement, if it is asked as a monitor.
+    pub attestation: Option<Attestation>,
+    /// Its reply, if it is asked as an entry.
+    pub relayed_attestations: RelayedAttestations,
 }
 
 impl HostileSource {
     pub fn new(adversaries: Vec<Arc<Adversary>>) -> Self {
-        Self { adversaries, tip_index: 0, relay_key_pair: None }
+        Self {
+            adversaries,
+            tip_index: 0,
+            relay_key_pair: None,
+            attestation: None,
+            relayed_attestations: RelayedAttestations::default(),
+        }
     }
 
     pub fn adversary(&self) -> &Arc<Adversary> {
@@ -82,7 +92,7 @@ impl TipSource for HostileSource {
         self.get_claimed_tip().claim
     }
 
-    /// A hostile node has no links to other nodes, so the only claim that it can fetch is its own.
+    /// A hostile node has no links to other peers, so the only claim that it can fetch is its own.
     fn relay_claims(&self, request: &RelayRequest) -> RelayedClaims {
         let Some(key_pair) = &self.relay_key_pair else { return RelayedClaims::default() };
         let ((claim, details), genesis) =
@@ -92,6 +102,22 @@ impl TipSource for HostileSource {
                 .is_none_or(|position| request.peers[position] == shorten_key(&key_pair.public_key()));
             is_own.then(|| SignedClaim::sign_batch(&genesis, key_pair, claim, details, &[nonce]).remove(0))
         })
+    }
+
+    fn relay_attestations(&self, _: &RelayRequest) -> RelayedAttestations {
+        self.relayed_attestations.clone()
+    }
+
+    fn build_attestation(&self) -> Option<Attestation> {
+        self.attestation.clone()
+    }
+
+    fn get_list_version(&self) -> u64 {
+        if self.adversary().attestation_fault() == AttestationFault::HugeListVersion {
+            MAXIMUM_LIST_VERSION
+        } else {
+            0
+        }
     }
 
     fn find_update(&self, hash: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {

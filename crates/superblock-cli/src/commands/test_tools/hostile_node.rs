@@ -4,8 +4,8 @@ use std::{net::SocketAddr, path::PathBuf};
 
 use superblock_net::{StoredFile, load_or_generate_key};
 use superblock_testkit::adversary::{
-    AdversaryOptions, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, DatagramFault, Fault, HostileNodeOptions,
-    Strategy, run_hostile_node,
+    AdversaryOptions, AttestationFault, Audience, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, DatagramFault,
+    Fault, HostileNodeOptions, MonitorFault, Strategy, run_hostile_node,
 };
 use superblock_wire::NetworkFile;
 
@@ -59,6 +59,21 @@ pub struct Arguments {
     /// false for a valid chain, and otherwise chosen by the seed].
     #[arg(long = "forged-ancestors", value_name = "BOOLEAN")]
     has_forged_ancestors: Option<bool>,
+    /// What the node does as an entry [default: chosen by the seed].
+    #[arg(long, value_name = "NAME")]
+    attestation_fault: Option<AttestationFault>,
+    /// What the node attests if the network file lists it as a monitor.
+    #[arg(long, value_name = "NAME", default_value_t = MonitorFault::Mixed)]
+    monitor_fault: MonitorFault,
+    /// Send the monitors forged and replayed complaints about the other peers.
+    #[arg(long = "forge-complaints")]
+    forges_complaints: bool,
+    /// The loopback address of a `superblock node` with the same key. It answers all but --audience.
+    #[arg(long, value_name = "ADDRESS")]
+    backend: Option<SocketAddr>,
+    /// To whom the node is hostile.
+    #[arg(long, value_name = "NAME", default_value = "everyone", requires = "backend")]
+    audience: Audience,
 }
 
 pub fn run(arguments: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
@@ -71,14 +86,19 @@ pub fn run(arguments: Arguments, _: Output) -> anyhow::Result<ExitStatus> {
             fault,
             datagram_fault,
             has_forged_ancestors: arguments.has_forged_ancestors.or(has_valid_chain.then_some(false)),
+            attestation_fault: arguments.attestation_fault,
+            monitor_fault: arguments.monitor_fault,
+            forges_complaints: arguments.forges_complaints,
             ..AdversaryOptions::new(strategy, seed)
         },
-        consensus: NetworkFile::load(&arguments.network)?.consensus,
+        network: NetworkFile::load(&arguments.network)?,
         key_pair: load_or_generate_key(&arguments.key_file)?,
         history_directory: arguments.history_directory,
         honest_directory: arguments.honest_directory,
         listen_address: arguments.listen,
         http_address: arguments.http,
+        backend_address: arguments.backend,
+        audience: arguments.audience,
     };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     runtime.block_on(run_hostile_node(options))?;

@@ -1,51 +1,86 @@
-//! Performs a [`Session`]'s actions on a TCP connection.
+//! Performs a [`Session`]'s actions on a TCP connection, or forwards the connection to the backend.
 
-use std::{sync::Arc, time::Duration};
+use std::{io::Cursor, sync::Arc, time::Duration};
 
 use superblock_net::transport::{self, ByteCounter, Connection};
-use superblock_wire::{KeyPair, decode, message::MAXIMUM_REQUEST_BYTES};
+use superblock_wire::{KeyPair, Request, Response, decode, encode, message::MAXIMUM_REQUEST_BYTES};
 use tokio::{
+    io::{copy_bidirectional, join, sink},
     net::TcpStream,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{RecentAdversaries, create_source};
+use super::{context::NodeContext, schedule::Audience};
 use crate::adversary::{Action, Session};
 
 /// Ends floods and silences that a client never closes. It exceeds a client's deadline.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(120);
 
-pub(super) async fn serve_connection(
-    stream: TcpStream,
-    key_pair: Arc<KeyPair>,
-    recent: RecentAdversaries,
-    seed: u64,
-) {
-    if let Ok(Err(error)) = timeout(CONNECTION_TIMEOUT, run_session(stream, &key_pair, recent, seed)).await {
+pub(super) async fn serve_connection(stream: TcpStream, node: Arc<NodeContext>, seed: u64) {
+    if let Ok(Err(error)) = timeout(CONNECTION_TIMEOUT, route_connection(stream, &node, seed)).await {
         tracing::debug!("a connection ended: {error:#}");
     }
 }
 
-async fn run_session(
-    stream: TcpStream,
-    key_pair: &Arc<KeyPair>,
-    recent: RecentAdversaries,
-    seed: u64,
-) -> anyhow::Result<()> {
+async fn route_connection(mut stream: TcpStream, node: &NodeContext, seed: u64) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
-    let genesis_hash = recent.borrow()[0].honest_chain().consensus().genesis().hash;
-    let (incoming, request) =
-        transport::accept(stream, &genesis_hash, key_pair, MAXIMUM_REQUEST_BYTES, ByteCounter::default())
+    let is_hostile = match node.get_audience() {
+        Audience::Nobody => false,
+        Audience::Clients => is_client(&stream, node).await?,
+        Audience::Everyone => true,
+    };
+    let Some(address) = node.backend_address.filter(|_| !is_hostile) else {
+        return run_session(stream, node, seed).await;
+    };
+    let mut backend = TcpStream::connect(address).await?;
+    backend.set_nodelay(true)?;
+    Ok(copy_bidirectional(&mut stream, &mut backend).await.map(drop)?)
+}
+
+/// Decrypts the first request without consuming it. A real node would go by the source address, which loopback lacks.
+async fn is_client(stream: &TcpStream, node: &NodeContext) -> anyhow::Result<bool> {
+    let mut bytes = vec![0; 2 * MAXIMUM_REQUEST_BYTES];
+    let length = stream.peek(&mut bytes).await?;
+    let (copy, genesis_hash) = (join(Cursor::new(&bytes[..length]), sink()), node.network.genesis_hash());
+    let (_, request) =
+        transport::accept(copy, &genesis_hash, &node.key_pair, MAXIMUM_REQUEST_BYTES, ByteCounter::default())
             .await?;
-    let mut session = Session::from_source(create_source(&recent, key_pair), KeyPair::clone(key_pair), seed);
-    let mut actions = session.respond(&decode(&request)?);
+    Ok(matches!(decode(&request)?, Request::Batch { .. } | Request::SignedBatch { .. } | Request::Attest(_)))
+}
+
+async fn build_script(
+    node: &NodeContext,
+    session: &mut Session,
+    request: &[u8],
+) -> anyhow::Result<Vec<Action>> {
+    Ok(match decode(request)? {
+        Request::Attest(request) => {
+            let response = node.relay_attestations(&request).await.map(Response::Attestations);
+            vec![response.map_or(Action::StaySilent, |response| Action::Send(encode(&response)))]
+        }
+        request => session.respond(&request),
+    })
+}
+
+async fn run_session(stream: TcpStream, node: &NodeContext, seed: u64) -> anyhow::Result<()> {
+    let genesis_hash = node.network.genesis_hash();
+    let (incoming, request) = transport::accept(
+        stream,
+        &genesis_hash,
+        &node.key_pair,
+        MAXIMUM_REQUEST_BYTES,
+        ByteCounter::default(),
+    )
+    .await?;
+    let mut session = Session::from_source(node.create_source(), KeyPair::clone(&node.key_pair), seed);
+    let mut actions = build_script(node, &mut session, &request).await?;
     // The first message is the handshake's payload, so it is encrypted before the connection exists.
     let first_message = actions.iter().find_map(Action::get_message);
     let (connection, first_frame) = incoming.encrypt_responses(first_message.as_slice())?;
     let mut sender = ActionSender { connection, first_frame: Some(first_frame) };
     while sender.perform_actions(actions).await? {
-        actions =
-            session.respond(&decode(&sender.connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?)?);
+        let request = sender.connection.reader.read_message(MAXIMUM_REQUEST_BYTES).await?;
+        actions = build_script(node, &mut session, &request).await?;
     }
     Ok(())
 }

@@ -1,8 +1,12 @@
 //! An [`Adversary`] as a node on real sockets.
 
+mod complaints;
 mod connection;
+mod context;
 mod datagrams;
 mod http;
+mod requests;
+mod schedule;
 
 use std::{
     collections::VecDeque,
@@ -14,9 +18,9 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use superblock_chain::{ChainView, Consensus};
+use superblock_chain::ChainView;
 use superblock_store::StoreView;
-use superblock_wire::KeyPair;
+use superblock_wire::{KeyPair, NetworkFile};
 use tokio::{
     net::{TcpListener, UdpSocket},
     sync::watch,
@@ -24,7 +28,9 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Adversary, AdversaryOptions, source::HostileSource};
+use self::context::NodeContext;
+pub use self::schedule::{Audience, Schedule};
+use super::{Adversary, AdversaryOptions};
 
 /// The least time between two reads of the live honest chain.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -35,15 +41,12 @@ const LIVE_LEAD_BLOCKS: u64 = 8;
 /// The number of adversaries whose tips a client can still ask for.
 const RECENT_ADVERSARY_LIMIT: usize = 16;
 
-/// The current adversary, followed by those that it replaced.
-type RecentAdversaries = watch::Receiver<VecDeque<Arc<Adversary>>>;
-
 /// Describes a hostile node.
 pub struct HostileNodeOptions {
     /// What the node does.
     pub adversary: AdversaryOptions,
-    /// The network's rules.
-    pub consensus: Consensus,
+    /// The network. Of its peers and monitors, the node contacts only those on loopback.
+    pub network: NetworkFile,
     /// The node's identity.
     pub key_pair: KeyPair,
     /// The generated history. It is only read.
@@ -54,6 +57,10 @@ pub struct HostileNodeOptions {
     pub listen_address: SocketAddr,
     /// The loopback address of `/v1/status` and `/v1/proof`.
     pub http_address: SocketAddr,
+    /// The loopback address of an honest node with the same key, which answers all but `audience`.
+    pub backend_address: Option<SocketAddr>,
+    /// Whom the adversary answers if there is a backend, until a [`Schedule`] is set.
+    pub audience: Audience,
 }
 
 /// Mines the adversary's chain and serves it until the future is dropped.
@@ -61,10 +68,16 @@ pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result
     for address in [options.listen_address, options.http_address] {
         ensure!(address.ip().is_loopback(), "a hostile node listens only on loopback, not on {address}");
     }
-    let history = StoreView::open_for_network(&options.history_directory, &options.consensus)?;
+    if let Some(address) = options.backend_address {
+        ensure!(
+            address.ip().is_loopback(),
+            "the backend of a hostile node must be on loopback, not on {address}"
+        );
+    }
+    let history = StoreView::open_for_network(&options.history_directory, &options.network.consensus)?;
     let live_chain = options.honest_directory.as_ref().and_then(|directory| {
         options.adversary.minimum_lead_blocks = LIVE_LEAD_BLOCKS;
-        StoreView::open_for_network(directory, &options.consensus).ok()
+        StoreView::open_for_network(directory, &options.network.consensus).ok()
     });
     // The honest node's disk may be empty or behind the history.
     let honest = live_chain.filter(|chain| chain.tip_height() > history.tip_height()).unwrap_or(history);
@@ -77,47 +90,43 @@ pub async fn run_hostile_node(mut options: HostileNodeOptions) -> anyhow::Result
         adversary.variant()
     );
     let address = options.listen_address;
-    let listener = if adversary.accepts_streams() { Some(bind_listener(address).await?) } else { None };
+    let listener = if adversary.accepts_streams() || options.backend_address.is_some() {
+        Some(bind_listener(address).await?)
+    } else {
+        None
+    };
     let address = listener.as_ref().map_or(Ok(address), TcpListener::local_addr)?;
     let socket = UdpSocket::bind(address).await.with_context(|| format!("cannot listen on UDP {address}"))?;
     let (sender, receiver) = watch::channel(VecDeque::from([adversary]));
-    let key_pair = Arc::new(options.key_pair);
+    let node = Arc::new(NodeContext {
+        key_pair: Arc::new(options.key_pair),
+        network: options.network,
+        adversaries: receiver,
+        backend_address: options.backend_address,
+        schedule: (Schedule::new(options.audience), Instant::now()).into(),
+    });
     let http_listener = bind_listener(options.http_address).await?;
     if let Some(directory) = options.honest_directory {
         tokio::spawn(follow_honest_chain(directory, sender));
     }
     tokio::select! {
-        result = axum::serve(http_listener, http::build_router(receiver.clone())) => Ok(result?),
-        () = accept_connections(listener, key_pair.clone(), receiver.clone()) => Ok(()),
-        () = datagrams::serve_datagrams(socket, key_pair, receiver) => Ok(()),
+        result = axum::serve(http_listener, http::build_router(node.clone())) => Ok(result?),
+        () = accept_connections(listener, node.clone()) => Ok(()),
+        () = complaints::forge_complaints(node.clone()), if options.adversary.forges_complaints => Ok(()),
+        () = datagrams::serve_datagrams(socket, node.clone()) => Ok(()),
     }
-}
-
-fn create_source(recent: &RecentAdversaries, key_pair: &Arc<KeyPair>) -> HostileSource {
-    let mut source = HostileSource::new(recent.borrow().iter().cloned().collect());
-    source.relay_key_pair = Some(key_pair.clone());
-    source
 }
 
 async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
     TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
 }
 
-async fn accept_connections(
-    listener: Option<TcpListener>,
-    key_pair: Arc<KeyPair>,
-    recent: RecentAdversaries,
-) {
+async fn accept_connections(listener: Option<TcpListener>, node: Arc<NodeContext>) {
     let Some(listener) = listener else { return pending().await };
     for connection_seed in 0.. {
         match listener.accept().await {
             Ok((stream, _)) => {
-                tokio::spawn(connection::serve_connection(
-                    stream,
-                    key_pair.clone(),
-                    recent.clone(),
-                    connection_seed,
-                ));
+                tokio::spawn(connection::serve_connection(stream, node.clone(), connection_seed));
             }
             Err(error) => {
                 tracing::warn!("cannot accept a connection: {error}");

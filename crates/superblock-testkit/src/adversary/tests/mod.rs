@@ -1,2 +1,3 @@
+mod attestations;
 mod chains;
 mod responses;
