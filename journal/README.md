@@ -13,7 +13,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 4. **Overload.** [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
    [node-scheduler](node-scheduler.md) divides a node's time.
 5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [catch-up](catch-up.md), [peer-network](peer-network.md).
-6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [signed-lists](signed-lists.md).
+6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md).
 7. **How it is checked.** [checks-that-can-fail](checks-that-can-fail.md), [simulator-judge](simulator-judge.md), [mutation-testing](mutation-testing.md).
 
 ## All decisions
@@ -76,6 +76,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [request-timing](request-timing.md) | When to ask for the update, and the hedge delay | [relayed-claims](relayed-claims.md) |
 | [second-verifier](second-verifier.md) | A second verifier, written from the protocol page | |
 | [security-holes](security-holes.md) | Holes found in the design and in the first implementation | |
+| [sends](sends.md) | Sends: who knows that bytes are new, and what undoes a withdrawal | |
 | [signed-lists](signed-lists.md) | Signed lists: the network's name, superseded lists and key rotation | |
 | [simulator](simulator.md) | The simulator and its oracle | partly: [simulator-judge](simulator-judge.md) |
 | [simulator-judge](simulator-judge.md) | A judge without exemptions | |
@@ -90,3 +91,4 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [wallet-api](wallet-api.md) | The wallet API, its state and its payment proofs | |
 | [wallet-daily-work](wallet-daily-work.md) | Sending, many payments and cheap following | partly: [payments](payments.md) |
 | [wallet-networks](wallet-networks.md) | The wallet on real networks: dead machines, names, blocked UDP and slow links | partly: [trusted-core](trusted-core.md), [names](names.md) |
+| [wallet-state](wallet-state.md) | The wallet's state: no lock, no files in its logic, and stored notices | |

@@ -63,7 +63,7 @@ class WalletClient(generated.WalletClient):
             return send_transaction(timeout_ms, child, is_first_attempt)
 
         try:
-            return run_interruptibly(run_send, cancellation, partial(self.restore_send, transaction))
+            return run_interruptibly(run_send, cancellation, lambda result: self.restore_send(transaction, result))
         except BaseException as error:
             # An interrupted send must be stored, also if the call had not started.
             # An `Exception` before the start is a failure, which must store nothing.
