@@ -6,18 +6,14 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::{ChainView, Work};
+use superblock_chain::Work;
 use superblock_wire::PublicKey;
 use tokio::{
     task::JoinSet,
     time::{MissedTickBehavior, interval, timeout},
 };
 
-use super::{
-    ActiveMonitor, PeerReport,
-    judge::{Action, Judge},
-    probes::Prober,
-};
+use super::{ActiveMonitor, PeerReport, judge::Action, probes::Prober};
 use crate::{
     NodeHandle,
     claim_audit::audit_claim,
@@ -90,15 +86,8 @@ fn adopt_list(node: &NodeHandle, list: &ActiveList, is_monitor: bool) {
     let mut state = monitor.state.lock();
     let now = monitor.read_time();
     if is_monitor {
-        let create_state = || ActiveMonitor {
-            genesis_hash: snapshot.view().consensus().genesis().hash,
-            judge: Judge::new(snapshot.prover(), monitor.idle_histories.lock().clone(), now),
-            challenges: Default::default(),
-            peers: Default::default(),
-            monitors: Vec::new(),
-            marks: Default::default(),
-            check_counts: Default::default(),
-        };
+        let create_state =
+            || ActiveMonitor::new(snapshot.prover(), monitor.idle_histories.lock().clone(), now);
         state.get_or_insert_with(create_state).update_list(list, node.peer_list().get_version(), now);
     } else if let Some(state) = state.take() {
         *monitor.idle_histories.lock() = state.judge.list_histories(now);

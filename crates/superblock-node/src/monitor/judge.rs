@@ -46,6 +46,8 @@ const DETECTION_PERIOD: Duration = Duration::from_secs(5);
 const PAUSE_DURATION: Duration = Duration::from_secs(1);
 /// A key is failing for this long after an observed failure.
 const FAILING_DURATION: Duration = Duration::from_secs(2);
+/// A mark keeps a cause that recurs within this time, unless another one is worse.
+const CAUSE_DURATION: Duration = Duration::from_secs(8);
 /// The least number of relays that are asked in a second.
 const RELAY_RATE: usize = 8;
 
@@ -129,6 +131,8 @@ struct PeerState {
     failure_time: Duration,
     /// The last offence, or failure of a marked key. An older statement adds nothing.
     offence_time: Duration,
+    /// The last offence with the cause that the *down* mark states, and that cause.
+    stated_cause: Option<(Duration, Cause)>,
     /// The last direct claim that was [`Position::Current`].
     current_time: Duration,
     /// The disjoint intervals of failed time since the last offence.
@@ -148,6 +152,13 @@ struct PeerState {
 
 impl PeerState {
     fn record_offence(&mut self, cause: Cause, severity: Severity, now: Duration) {
+        let is_kept = |&(time, stated): &(Duration, Cause)| {
+            stated != cause
+                && now < time + CAUSE_DURATION
+                && stated.blocks_wallets() >= cause.blocks_wallets()
+        };
+        let (time, cause) = self.stated_cause.filter(is_kept).unwrap_or((now, cause));
+        self.stated_cause = Some((time, cause));
         self.history.mark_down(cause, severity, now);
         self.failures.clear();
         (self.failure_time, self.offence_time) = (now, now);

@@ -43,6 +43,7 @@ use std::{
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use superblock_chain::Hash;
+use superblock_proof::Prover;
 use superblock_wire::{
     Attestation, Claim, ClaimDetails, Complaint, MAXIMUM_MONITOR_COUNT, Marks, PeerAddress, PublicKey,
     relay::{KeyPrefix, shorten_key},
@@ -93,6 +94,18 @@ struct ActiveMonitor {
 }
 
 impl ActiveMonitor {
+    fn new(prover: &Prover, histories: BTreeMap<PublicKey, MarkHistory>, now: Duration) -> Self {
+        Self {
+            genesis_hash: prover.view().consensus().genesis().hash,
+            judge: Judge::new(prover, histories, now),
+            challenges: Challenges::default(),
+            peers: BTreeMap::new(),
+            monitors: Vec::new(),
+            marks: Marks::default(),
+            check_counts: HashMap::new(),
+        }
+    }
+
     fn update_list(&mut self, list: &ActiveList, list_version: u64, now: Duration) {
         let addresses = list.peers.iter().rev().filter(|address| address.signing_key.is_some());
         self.peers = addresses.map(|address| (shorten_key(&address.key), address.clone())).collect();
@@ -215,5 +228,42 @@ impl Monitor {
             || self.idle_histories.lock().clone(),
             |state| state.judge.list_histories(self.read_time()),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use superblock_testkit::chains::{build_branch, build_history};
+    use superblock_wire::{KeyPair, NonceSeed, TipSource, datagram::SignedClaim};
+
+    use super::{judge::Carrier, *};
+
+    #[test]
+    fn only_harmful_complaints_use_the_signature_checks_of_their_sender() {
+        let (chain, key_pair, now) =
+            (build_history(100, 1), KeyPair::from_private_key([1; 32]), Duration::from_secs(1000));
+        let (address, key) =
+            (PeerAddress::from_key_pair(&key_pair, ([127, 0, 0, 1], 1).into()), key_pair.public_key());
+        let [honest, heavier] = [0, 5].map(|block_count| {
+            let (claim, details) = build_branch(&chain, 100, block_count, 2).get_claim();
+            SignedClaim::sign_batch(&Hash::ZERO, &key_pair, claim, details, &[[0; 16]]).remove(0)
+        });
+        let mut monitor = ActiveMonitor::new(&chain, BTreeMap::new(), now);
+        monitor.update_list(&ActiveList { peers: Arc::new(vec![address]), ..ActiveList::default() }, 0, now);
+        monitor.judge.record_probe(&key, Carrier::Udp, now, Some(&honest), now);
+        monitor.judge.poll_actions(true, now);
+        let seed =
+            NonceSeed { salt: [0; 16], challenges: vec![monitor.challenges.get_current(now, || [1; 8])] };
+        let mut count_checks = |sender, signed: &SignedClaim| {
+            let complaint = Complaint::new(&key, seed.clone(), None, signed.clone());
+            (0..100).filter(|_| monitor.screen_complaint(sender, &complaint, now).is_ok()).count()
+        };
+        let [first, second] = [1, 2].map(|host_number| IpAddr::from([10, 0, 0, host_number]));
+        assert_eq!(count_checks(Sender::Datagram(first), &honest), 0);
+        for sender in [Sender::Datagram(first), Sender::Connection(first), Sender::Datagram(second)] {
+            assert_eq!(count_checks(sender, &heavier), usize::from(SENDER_CHECK_LIMIT));
+        }
     }
 }

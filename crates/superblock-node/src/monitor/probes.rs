@@ -14,7 +14,7 @@ use superblock_wire::{
     NonceSeed, PeerAddress, PublicKey, Request, Response,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Nonce, SignedClaim, Tag},
     decode, encode,
-    message::MAXIMUM_SIGNED_CLAIM_BYTES,
+    message::{MAXIMUM_SIGNED_CLAIM_BYTES, encode_batch},
     relay::{MAXIMUM_RELAYED_CLAIMS_BYTES, RelayRequest, RelayedClaims, shorten_key},
 };
 use tokio::{
@@ -143,11 +143,12 @@ impl Prober {
         has_passed
     }
 
-    /// Returns the verified claim of `peer` from a new connection to `address`.
+    /// Returns the verified claim of `peer` from a new connection to `address`. The request is a batch, like a wallet's.
     async fn fetch_claim(&self, peer: &PeerAddress, address: SocketAddr) -> Option<SignedClaim> {
         let (stream, nonce) =
             (connect_from(self.source_ip, &PeerAddress::new(peer.key, address)).await.ok()?, draw_nonce());
-        let (request, counter) = (encode(&Request::SignedClaim { nonce }), ByteCounter::default());
+        let (request, counter) =
+            (encode_batch(None, &mut vec![encode(&Request::SignedClaim { nonce })]), ByteCounter::default());
         let exchange = transport::connect(
             stream,
             &self.genesis_hash,

@@ -10,12 +10,17 @@ use std::{
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use superblock_wire::{Request, encode};
+use superblock_wire::{Request, decode};
 
 /// A client is forgotten this long after its last datagram, which exceeds a wallet's default timeout.
 const CLIENT_LIFETIME: Duration = Duration::from_secs(60);
 /// The most remembered hashes. With more clients the count is an estimate, with a standard error of 2% per minute.
 const SAMPLE_LIMIT: usize = 8192;
+
+/// Returns whether the batch of `requests` is a poll, a query's first step or a monitor's probe.
+fn is_lone_claim(requests: &[Vec<u8>]) -> bool {
+    matches!(requests, [request] if matches!(decode(request), Ok(Request::Claim | Request::SignedClaim { .. })))
+}
 
 #[derive(Default)]
 pub(super) struct ClientCounter {
@@ -63,7 +68,7 @@ impl ClientCounter {
         match request {
             // Nodes that compare their lists begin with it, and wallets with a batch.
             Request::Details => {}
-            Request::Batch { tip: None, requests } if requests[..] != [encode(&Request::Claim)] => {
+            Request::Batch { tip: None, requests } if !is_lone_claim(requests) => {
                 self.client_count.inc();
             }
             _ => {
@@ -95,6 +100,8 @@ mod tests {
         let address = SocketAddr::from(([10, 0, 0, 1], 9));
         (0..16).for_each(|index| counter.record_datagram(address, index % 2, now));
         counter.record_connection(address.ip(), &Request::Claim);
+        let requests = vec![superblock_wire::encode(&Request::SignedClaim { nonce: [0; 16] })];
+        counter.record_connection(address.ip(), &Request::Batch { tip: None, requests });
         assert_eq!(counter.client_count.get(), 2);
         counter.remove_expired(now + CLIENT_LIFETIME);
         counter.record_connection(address.ip(), &Request::Claim);

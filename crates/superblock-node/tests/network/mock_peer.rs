@@ -59,7 +59,7 @@ async fn answer_connection(stream: TcpStream, key_pair: KeyPair, behavior: Behav
         EncryptedRequest::receive(stream, MAXIMUM_REQUEST_BYTES, ByteCounter::default()).await.ok()?;
     let genesis_hash = behavior.prover.view().consensus().genesis().hash;
     let (incoming, message) = encrypted.decrypt(&genesis_hash, &key_pair).await.ok()?;
-    if behavior.answers_tcp && matches!(decode(&message), Ok(Request::SignedClaim { .. })) {
+    if behavior.answers_tcp && matches!(decode(&message), Ok(Request::Batch { tip: None, .. })) {
         incoming
             .respond(&StreamResponder::new(key_pair).respond(&behavior.prover, &message).unwrap())
             .await

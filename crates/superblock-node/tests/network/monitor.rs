@@ -223,6 +223,16 @@ async fn staller_stays_faulty_after_a_restart_of_the_monitor_and_a_change_of_its
         wait_for_status(&network.monitors[0], &network.mock.address, expected).await["since"],
         row["since"]
     );
+
+    let setup = network.monitors.remove(0).stop().await;
+    let genesis_hash = network.chain.consensus().genesis().hash.to_string();
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(&genesis_hash, &"0".repeat(64)))
+        .unwrap();
+    network.monitors.insert(0, setup.start().await);
+    assert!(
+        network.wait_for_attestation(0, |_| true).await.marks.faulty.is_empty(),
+        "the file is of another network"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -118,6 +118,10 @@ fn a_peer_request_is_a_claim_request_that_only_its_receiver_authenticates() {
     {
         assert!(!create_authenticator(&genesis, local_byte, peer_byte).verify_request(&request));
     }
+    let mut changed = request;
+    changed.subject = Subject::Attestation;
+    assert_eq!(PeerRequest::decode(&changed.encode()), Some(changed));
+    assert!(!receiver.verify_request(&changed));
     let is_valid_after_change = |index: &usize| {
         let mut changed = datagram.clone();
         changed[*index] ^= 1;

@@ -32,8 +32,8 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
     let (list, activity) = (state.server_metrics.get_list_status(), state.traffic.measure_recent_activity());
     let counts = activity.counts;
     let report = node.monitor().create_report();
-    let (peers, outlook) =
-        (PeerTable::new(node, &list, tip, now), WalletOutlook::new(&list, report.as_ref()));
+    let outlook = WalletOutlook::new(&list, report.as_ref());
+    let peers = PeerTable::new(node, &list, &outlook, tip, now);
     let health = Health::assess_node(node, &snapshot, &peers, &list, &outlook, &activity, now);
     let (refused_count, queued_count) =
         (counts.count_unanswered(), node.metrics().pool_transaction_count.get());

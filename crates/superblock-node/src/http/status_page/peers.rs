@@ -4,7 +4,6 @@ use std::cmp::{Ordering, Reverse};
 
 use maud::{Markup, html};
 use superblock_chain::BlockReference;
-use superblock_wire::PublicKey;
 
 use super::{
     format::{Severity, format_age, format_duration, render_short_hash, render_table},
@@ -115,10 +114,7 @@ fn describe_loss(LostPeer { disconnection_time, failure_time, cause, .. }: &Lost
     format!("{}: {cause}", Vec::from_iter(events).join(", "))
 }
 
-/// A monitor shows its own mark, and any other node that of the monitors' majority.
-fn render_mark(outlook: &WalletOutlook, key: &PublicKey) -> Markup {
-    let status =
-        outlook.find_report(key).map_or_else(|| outlook.get_majority_status(key), |report| report.status);
+fn render_mark(status: Status) -> Markup {
     match status {
         Status::Healthy => html! { span.optional { "none" } },
         Status::Down => html! { span.warning { "down" } },
@@ -127,7 +123,13 @@ fn render_mark(outlook: &WalletOutlook, key: &PublicKey) -> Markup {
 }
 
 impl PeerTable {
-    pub fn new(node: &NodeHandle, list: &ListStatus, local_tip: BlockReference, now: u64) -> Self {
+    pub fn new(
+        node: &NodeHandle,
+        list: &ListStatus,
+        outlook: &WalletOutlook,
+        local_tip: BlockReference,
+        now: u64,
+    ) -> Self {
         let (mut rows, mut unreachable_seed_count) = (describe_connections(node, local_tip), 0);
         let has_row = |rows: &[PeerRow], identity: &PeerIdentity| {
             rows.iter().any(|row| row.identity.is_same_node(identity))
@@ -155,7 +157,7 @@ impl PeerTable {
                 continue;
             }
             rows.push(match (peer.claim, peer.is_responsive) {
-                (Some(claim), _) => describe_claim(identity, claim, local_tip),
+                (Some(claim), _) => describe_claim(identity, claim, peer.local_tip.unwrap_or(local_tip)),
                 (None, Some(false)) => {
                     describe_unconnected_peer(identity, true, "its probes by UDP time out".to_owned())
                 }
@@ -166,11 +168,13 @@ impl PeerTable {
             });
         }
         for row in &mut rows {
+            row.tip = row.tip.or_else(|| Some(find_listed(&row.identity)?.claim?.0));
             (row.is_listed, row.is_responsive) =
                 (find_listed(&row.identity).is_some(), is_responsive(&row.identity));
         }
         rows.sort_by_cached_key(|PeerRow { identity, severity, connection, .. }| {
             (
+                identity.key.map_or(Status::Healthy, |key| outlook.get_status(&key)),
                 Reverse(*severity == Severity::Fault),
                 connection.is_none(),
                 identity.host.to_string(),
@@ -219,7 +223,7 @@ impl PeerTable {
                         Some(false) => td.optional { "times out" },
                         None => td {},
                     }
-                    @if has_marks { td.mark { @if let Some(key) = identity.key.filter(|_| *is_listed) { (render_mark(outlook, &key)) } } }
+                    @if has_marks { td.mark { @if let Some(key) = identity.key.filter(|_| *is_listed) { (render_mark(outlook.get_status(&key))) } } }
                     td.text {
                         span.(severity.get_class()) { (state) } " " span.note { (details) }
                         @if let Some(mark) = report.and_then(|report| report.mark) {

@@ -47,8 +47,13 @@ impl<'a> WalletOutlook<'a> {
         self.report?.peers.iter().find(|(address, _)| address.key == *key).map(|(_, report)| report)
     }
 
+    /// Returns the node's own mark if it is a monitor, and otherwise that of the monitors' majority.
+    pub fn get_status(&self, key: &PublicKey) -> Status {
+        self.find_report(key).map_or_else(|| self.get_majority_status(key), |report| report.status)
+    }
+
     /// Returns the status that a majority of the listed monitors gives `key`.
-    pub fn get_majority_status(&self, key: &PublicKey) -> Status {
+    fn get_majority_status(&self, key: &PublicKey) -> Status {
         let prefix = shorten_key(key);
         let faulty_count = self.marks.iter().filter(|marks| marks.faulty.contains(&prefix)).count();
         let down_count = self.marks.iter().filter(|marks| marks.down.contains(&prefix)).count();

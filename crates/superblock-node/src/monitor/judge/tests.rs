@@ -272,6 +272,12 @@ fn seven_hostile_peers_are_marked_in_time_and_stay_marked() {
         ),
         ("staller", &stall, 5.0, &[Cause::UnservedClaim]),
         (
+            "staller without TCP",
+            &|request| stall(request).filter(|_| request.path != Path::Direct(Carrier::Tcp)),
+            5.0,
+            &[Cause::UnservedClaim],
+        ),
+        (
             "unready staller",
             &|_| claim_unready(&FORKS[1], Vec::new()),
             5.0,

@@ -8,7 +8,7 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use superblock_chain::Work;
+use superblock_chain::{BlockReference, Work};
 use superblock_net::dial;
 use superblock_wire::{
     PeerAddress, PublicKey, SigningKey,
@@ -54,7 +54,8 @@ struct ResolvedMachines {
 struct Outcomes {
     answered: Option<Instant>,
     timed_out: Option<Instant>,
-    last_statement: Option<Statement>,
+    /// With the local tip of that time.
+    last_statement: Option<(Statement, BlockReference)>,
 }
 
 impl Peer {
@@ -108,7 +109,7 @@ impl Peer {
         self.signing_key.is_some() && outcomes.answered >= outcomes.timed_out
     }
 
-    pub(super) fn get_last_statement(&self) -> Option<Statement> {
+    pub(super) fn get_last_statement(&self) -> Option<(Statement, BlockReference)> {
         self.outcomes.lock().last_statement.clone()
     }
 
@@ -177,7 +178,7 @@ impl Peer {
                 Some(answer) = requests.next() => {
                     let outcomes = &mut *self.outcomes.lock();
                     outcomes.answered = Some(start_time).max(outcomes.answered);
-                    outcomes.last_statement = Some(answer.1.clone());
+                    outcomes.last_statement = Some((answer.1.clone(), server.node.load_snapshot().tip()));
                     return Some(answer);
                 }
                 () = sleep_until(retry_time) => machine.iter().for_each(|machine| machine.record_timeout()),

@@ -21,6 +21,8 @@ pub(crate) struct ListedKey {
     pub is_responsive: Option<bool>,
     /// The tip and the readiness in its last answer, while it is responsive.
     pub claim: Option<(BlockReference, bool)>,
+    /// The node's own tip when that answer arrived.
+    pub local_tip: Option<BlockReference>,
     /// Whether it keeps claiming work that the node does not obtain.
     pub is_unserved: bool,
     /// The marks of a responsive monitor whose last attestation was ready.
@@ -51,7 +53,8 @@ impl Relay {
             let has_signing_key = peer.addresses.iter().any(|address| address.signing_key.is_some());
             let is_responsive =
                 (directory.local_role.is_some() && has_signing_key).then(|| peer.is_responsive());
-            let statement = peer.get_last_statement().filter(|_| is_responsive == Some(true));
+            let (statement, local_tip) =
+                peer.get_last_statement().filter(|_| is_responsive == Some(true)).unzip();
             let claim = statement.as_ref().map(|statement| statement.get_unverified_claim().0);
             let heavier_work = claim.map(|claim| claim.tip.header.work).filter(|work| *work > local_work);
             let oldest_claim = &mut *peer.oldest_heavier_claim.lock();
@@ -64,6 +67,7 @@ impl Relay {
                 is_responsive,
                 claim: claim
                     .map(|claim| (claim.tip.header.to_reference(claim.tip.compute_hash()), claim.is_ready)),
+                local_tip,
                 is_unserved: oldest_claim.is_some_and(|(time, _)| now >= time + SERVICE_TIMEOUT),
                 marks: attestation
                     .filter(|attestation| attestation.claim.is_ready)
