@@ -53,6 +53,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [late-claims](late-claims.md) | Lost tips, and the last seconds of a hostile delay | |
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
 | [million-syncs](million-syncs.md) | A million syncs that finish | |
+| [monitor-marks](monitor-marks.md) | Monitors: probes, marks and complaints | |
 | [monitors](monitors.md) | Monitors: the wallet's side | |
 | [mutation-testing](mutation-testing.md) | Mutation testing | |
 | [names](names.md) | Names: one lookup, and no failure is silence | |

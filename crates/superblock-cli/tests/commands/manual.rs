@@ -19,8 +19,15 @@ use crate::support::{Process, Workspace, fetch_status, fetch_tip, has_metric, wa
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 const UNIT: &str = include_str!("../../../../deploy/superblock.service");
 const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
-/// The addresses that the manual gives its three machines.
-const ADDRESSES: [&str; 3] = ["192.0.2.1:7400", "node-b.example:7400", "192.0.2.3:7400"];
+/// The addresses that the manual gives its three peers and its three monitors.
+const ADDRESSES: [&str; 6] = [
+    "192.0.2.1:7400",
+    "node-b.example:7400",
+    "192.0.2.3:7400",
+    "192.0.2.4:7400",
+    "192.0.2.5:7400",
+    "192.0.2.6:7400",
+];
 const PRELUDE: &str = "useradd() { :; }; chown() { :; }; sysctl() { :; }\n";
 const BACKUP_PREFIX: &str = "superblock backup";
 const RESTORE_PREFIX: &str = "systemctl stop";
@@ -34,7 +41,7 @@ struct Machine {
 }
 
 struct Deployment {
-    machines: [Machine; 3],
+    machines: [Machine; ADDRESSES.len()],
     /// The manual's blocks of commands that have not run yet.
     pending_blocks: BTreeSet<&'static str>,
     workspace: Workspace,
@@ -54,7 +61,7 @@ impl Deployment {
             let path = workspace.get_path(format!("{index}/usr/local/bin/superblock"));
             symlink(env!("CARGO_BIN_EXE_superblock"), path).unwrap();
         }
-        let machines = [0; 3].map(|_| Machine {
+        let machines = ADDRESSES.map(|_| Machine {
             ports: [0; 2].map(|_| ReservedPort::reserve().unwrap()),
             key: String::new(),
             service: None,
@@ -326,6 +333,16 @@ fn replace_stolen_key(deployment: &mut Deployment) {
     deployment.expect_peers("app.toml", version, [0, 2]);
 }
 
+fn add_monitors(deployment: &mut Deployment) {
+    (3..6).for_each(|index| deployment.start_node(index));
+    let version = deployment.publish_result("superblock peer-list sign --monitor", &[]);
+    deployment.expect_peers("app.toml", version, [0, 2]);
+    deployment.control_service(3, "stop");
+    wait_until("two monitors attest a sync", || {
+        (deployment.run_sync("app.toml")["is_attested"] == true).then_some(())
+    });
+}
+
 #[test]
 fn each_procedure_of_the_manual_works_as_written() {
     let deployment = &mut Deployment::new();
@@ -334,5 +351,6 @@ fn each_procedure_of_the_manual_works_as_written() {
     upgrade_node(deployment, list_version);
     restore_node(deployment, list_version);
     replace_stolen_key(deployment);
+    add_monitors(deployment);
     assert_eq!(deployment.pending_blocks, BTreeSet::new());
 }

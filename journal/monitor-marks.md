@@ -1,0 +1,59 @@
+# How a monitor marks peers
+
+With release 0.4.0, one stalling peer of 24 made a third of the syncs refuse, and seven made 96%. [monitors](monitors.md) has the wallet's side of the remedy.
+This entry has the node's side. The rustdoc of `superblock_node::monitor` has the rules.
+
+## The first design, and what a review on paper did to it
+
+| first rule | counterexample | now |
+|---|---|---|
+| Down if 2/5 of the relays that answer lack the claim | Under overload, 7 hostile relays of 17 that answer mark every honest key. | Over half of the *listed* peers must answer and omit it. |
+| Down after 5 s of silence | A peer that answers every 4.9 s is never down. | 3 s of failed probes in total, within 10 minutes |
+| Faulty if a claimed tip has not arrived in 5 s | An honest miner that crashes, or a slow download, is faulty for an hour. | That is *down*. Faulty needs three such claims and more, see below. |
+| 10 s, doubling | Seven keys that take turns slow 2.6% of the syncs. | 10 s, then 10 minutes, then doubling |
+| A quota of complaints for each key | A staller fills it with harmless claims. | No quota. The oldest and the heaviest pending claim stay. |
+
+## Decisions beyond that review
+
+Only the figures of the next section were measured. These options were rejected by argument, or by a failing test where that is stated.
+
+- **Faulty needs a failed audit and no silence.** Three unserved claims alone would make every honest key faulty once the monitor's own download takes 10 s.
+  So each of the three must also fail an audit, the peer must have answered every probe meanwhile, and most peers must be passing theirs. The mark is revoked if the tips arrive after all.
+  The price: a staller that also drops TCP looks like an overloaded miner, and stays *down*. Forks and stale chains are *down* too, because an honest node that lags signs the same claims.
+  Wallets exclude both kinds, so only the duration and the order beyond the cap differ.
+- **A passed audit excuses no claim.** A peer could serve audits only to monitors.
+- **No exemption while blocks arrive.** The review proposed one, but on a chain with a block a second it would shield every staller. There, each false tip is overtaken within the 3 s,
+  so a peer also fails once all its direct claims of 3 s were ahead and none was served. The first version of that reset the timer whenever a block arrived between a request and its reply,
+  and missed the staller in the test with 2 blocks a second. A peer that mines real blocks, withholds them and shows them only to wallets is still missed on such a chain.
+- **A complaint starts at 10 minutes only if no probe confirms it.** Wallets also complain about an honest restart, and that must cost 10 s. With 8 relayed samples a second, the probes see almost every restart.
+- **A lag of 1 s counts only for a peer that has not had the monitor's tip in the last 3 s.** Otherwise an honest peer that gets each block 2 s late fails one probe for each block, and is down for good.
+  A peer that always claims the parent never has the tip.
+- **Control requests.** A silence counts only while most peers answer on that carrier, and nothing counts across a pause of the process. A mark that begins while most peers fail is no repeat.
+- **Recovered keys yield.** After a second rolling restart all 24 keys have 10-minute marks, of which a wallet would exclude 9 at random, and mostly not the dead one. So beyond two fifths of the list, an attestation names only keys that still fail.
+- **Relays are asked in turn.** Every relay for every key each second would be 576 relayed claims for 24 peers, and 90,000 for 300. Each relay's last answer stands for three of its intervals instead, and a long list spends half of each request on the most omitted keys.
+- **The monitor dials a claimant after 300 ms, and that evicts nobody.** Eviction protects heavier claims, so eight stallers would have displaced all honest outbound peers.
+- **Challenges of other monitors.** A hostile entry can withhold one monitor's attestation, so that monitor could not date the complaint. Each monitor therefore fetches the others' challenges, and accepts those of a majority.
+- **Entries get no marks.** A wallet learns marks only from an entry, and leaves one that does not answer.
+
+## Measurements
+
+Seconds from the first offence of 7 of 24 peers until all 7 are marked for good. The first column is the worst of 8 seeds on a virtual clock with 100 ms round trips
+(`cargo test -p superblock-node --lib seven_hostile -- --nocapture`). The second is the worst of 3 monitors among 27 processes on 4 cores, with one or a few such peers and a block each 1.5 s.
+That ran on loopback without delay, because the kernel had no `netem`.
+
+| peer | virtual clock | processes |
+|---|---|---|
+| dead or paused | 5.0 | 5.0 |
+| no TCP | 7.5 | |
+| staller | 3.6 | 3.8, and faulty at 28 |
+| fork or stale chain | 3.2 | 3.3 |
+| false known tip, or heavier while unready | 3.2 | |
+| always the parent | 4.9 | |
+| silent for 2 s of each 4 | 10.0 | |
+| silent to all honest relays | 5.9 | |
+| the same, one of 300 peers with 90 hostile relays | 9.5 | |
+
+A killed and a paused peer were unmarked at most 10.3 s after they were ready again. The monitors attested 6.0 s after a joint start. No other key was marked in the run.
+
+With 24 peers, a monitor sent and received 146 UDP and 133 TCP packets a second, 68 KB/s and 6% of a core, with its block relay. An idle peer had 137 and 73.
+For 300 peers the schedule gives about 1,600 packets a second, which was not measured: 600 for UDP probes, 675 for TCP probes, 220 for relays, and the node's own.
