@@ -57,11 +57,13 @@ impl From<Elapsed> for AuditError {
 ///
 /// It draws as many samples as show that tip to be over k blocks ahead of the local one, or heavier if it replaces a stable block.
 /// A tip that is neither gets the minimum of 16, and a close race the maximum of 128. The connection leaves from `source_ip`.
+/// `report_progress` receives what has been shown after each response, which holds even if a later one fails.
 pub async fn audit_claim(
     address: &PeerAddress,
     claimed_work: Work,
     local_chain: &Prover,
     source_ip: Option<IpAddr>,
+    mut report_progress: impl FnMut(AuditedChain),
 ) -> Result<AuditedChain, AuditError> {
     let (genesis_hash, request) = (local_chain.view().consensus().genesis().hash, encode(&Request::Claim));
     let connect = async {
@@ -96,6 +98,7 @@ pub async fn audit_claim(
                 ));
             }
         }
+        report_progress(audit.summarize_chain());
     }
     Ok(audit.summarize_chain())
 }

@@ -19,7 +19,7 @@ const MAXIMUM_SAMPLE_COUNT: usize = 128;
 /// The ratio of two neighbouring depths in the first request.
 const DEPTH_RATIO: u64 = 4;
 
-/// A tip that has answered every sample.
+/// A tip that has answered every sample that was drawn for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AuditedChain {
     /// The tip, with the work that it commits to.

@@ -102,7 +102,7 @@ fn adopt_list(node: &NodeHandle, list: &ActiveList, is_monitor: bool) {
 async fn audit_peer(node: NodeHandle, key: PublicKey, work: Work, source_ip: Option<IpAddr>) {
     let (snapshot, peers) = (node.load_snapshot(), node.peer_list().get_peers());
     let audit_address =
-        |address| timeout(AUDIT_TIMEOUT, audit_claim(address, work, snapshot.prover(), source_ip));
+        |address| timeout(AUDIT_TIMEOUT, audit_claim(address, work, snapshot.prover(), source_ip, drop));
     let audits = peers.iter().filter(|address| address.key == key).map(audit_address);
     let has_passed =
         futures_util::future::join_all(audits).await.iter().any(|result| matches!(result, Ok(Ok(_))));

@@ -9,7 +9,7 @@ use super::ChainEvent;
 use crate::{
     Snapshot,
     chain_service::contains_block,
-    claim_audit::{AuditError, audit_claim},
+    claim_audit::{AuditError, AuditedChain, audit_claim},
     peer::Peer,
     sync::SyncContext,
 };
@@ -85,9 +85,13 @@ impl ClaimAudits {
         let (context, prover, source_ip) =
             (self.context.clone(), snapshot.shared_prover().clone(), self.source_ip);
         self.tasks.spawn(async move {
-            match audit_claim(&address, claimed_work, &prover, source_ip).await {
-                Ok(chain) if chain.timestamp > context.get_latest_timestamp() => {}
-                Ok(chain) => context.report_event(ChainEvent::Audited(chain)),
+            let report_progress = |chain: AuditedChain| {
+                if chain.timestamp <= context.get_latest_timestamp() {
+                    context.report_event(ChainEvent::Audited(chain));
+                }
+            };
+            match audit_claim(&address, claimed_work, &prover, source_ip, report_progress).await {
+                Ok(_) => {}
                 Err(error @ AuditError::Refuted(_)) => {
                     tracing::warn!(peer = %address, %error, "a peer failed an audit")
                 }

@@ -29,7 +29,7 @@ use crate::{claim_audit::LocalTip, peer::protocol::SyncStatus};
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time in which a claim of more work must be proved.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(8);
-/// Replaces that for a listed peer while the headers of a deep fork keep arriving: on a slow link they delay the audit.
+/// Replaces that for a listed peer while valid headers or opened blocks of a deep fork keep arriving, as on a slow link.
 const SLOW_CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
 /// A node redials its seed each second, and a lost connect is repeated after at most 3 s.
 const LISTENING_DURATION: Duration = Duration::from_secs(4);
@@ -266,7 +266,7 @@ impl ReadinessDecision {
     fn get_claim_deadline(&mut self, peer: &PeerObservation, now: Instant) -> Instant {
         let claim_time = *self.conditions.claim_times.entry(peer.listed_key).or_insert(now);
         let start_time = self.heavier_chains.block_time.map_or(claim_time, |time| time.max(claim_time));
-        let header_time = self.heavier_chains.fork_header_time.filter(|_| peer.listed_key.is_some());
+        let header_time = self.heavier_chains.fork_data_time.filter(|_| peer.listed_key.is_some());
         let header_deadline =
             header_time.map(|time| (time + CLAIM_TIMEOUT).min(start_time + SLOW_CLAIM_TIMEOUT));
         (start_time + CLAIM_TIMEOUT).max(header_deadline.unwrap_or(start_time))

@@ -39,7 +39,7 @@ impl ProvenChain {
 /// All that the readiness learns from downloads and audits.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum ChainEvent {
-    /// A peer has passed an audit.
+    /// A peer has answered a request of an audit.
     Audited(AuditedChain),
     /// A download has validated the headers up to `chain.tip`.
     HeadersValidated { chain: ProvenChain, is_outbound: bool },
@@ -60,8 +60,8 @@ pub(super) struct HeavierChains {
     pub advance_time: Option<Instant>,
     /// The last block of a distant chain, or new block of an unfinished download.
     pub block_time: Option<Instant>,
-    /// The last batch of a deep fork's headers that an outbound peer delivered before they showed more work.
-    pub fork_header_time: Option<Instant>,
+    /// The last valid headers or opened blocks of a deep fork that have not shown more work yet, from an outbound peer.
+    pub fork_data_time: Option<Instant>,
     /// When a distant chain's blocks last reached the work of the tip, which they therefore replace.
     pub overtaking_time: Option<Instant>,
     highest_block_work: Work,
@@ -76,7 +76,7 @@ impl HeavierChains {
             }
             ChainEvent::HeadersValidated { chain, is_outbound } => {
                 if is_outbound && chain.replacing_block.is_some() {
-                    (self.progress_time, self.fork_header_time) = (Some(now), Some(now));
+                    (self.progress_time, self.fork_data_time) = (Some(now), Some(now));
                 }
             }
             ChainEvent::BlocksReceived { chain, work } => {
@@ -99,6 +99,7 @@ impl HeavierChains {
         let AuditedChain { tip, common_block, replacing_block, proven_work, .. } = audited;
         let chain = ProvenChain { tip: BlockReference { work: proven_work, ..tip }, replacing_block };
         let measure_work = |work: Work| work.saturating_sub(common_block.work) as f64;
+        self.fork_data_time = self.fork_data_time.max(replacing_block.map(|_| now));
         if chain.is_distant(local) {
             self.record_proof(chain, local, now);
         } else if replacing_block.is_some()
@@ -144,11 +145,14 @@ impl HeavierChains {
     }
 
     /// Returns the distant chains that have not lapsed.
+    pub fn list_proven_chains(&self, now: Instant) -> impl Iterator<Item = ProvenChain> {
+        let is_live = self.progress_time.is_some_and(|time| now < time + PROOF_TIMEOUT);
+        self.chains.iter().copied().filter(move |_| is_live)
+    }
+
+    /// Returns those, and a close race that has not lapsed.
     pub fn list_chains(&self, now: Instant) -> impl Iterator<Item = ProvenChain> {
-        let is_recent = move |time: Instant| now < time + PROOF_TIMEOUT;
-        let close_chain =
-            self.close_race.and_then(|(start_time, chain)| chain.filter(|_| is_recent(start_time)));
-        let is_live = self.progress_time.is_some_and(is_recent);
-        self.chains.iter().copied().filter(move |_| is_live).chain(close_chain)
+        let close_race = self.close_race.filter(|(start_time, _)| now < *start_time + PROOF_TIMEOUT);
+        self.list_proven_chains(now).chain(close_race.and_then(|(_, chain)| chain))
     }
 }

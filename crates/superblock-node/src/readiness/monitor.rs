@@ -165,7 +165,7 @@ impl ReadinessMonitor {
         is_ready: bool,
         now: Instant,
     ) {
-        if !is_ready && self.decision.heavier_chains.list_chains(now).next().is_some() {
+        if !is_ready && self.decision.heavier_chains.list_proven_chains(now).next().is_some() {
             return self.audits.cancel_audits();
         }
         let claimants = (peers.iter().zip(&state.peers))

@@ -242,6 +242,17 @@ fn cheap_deep_fork_delays_a_start_for_a_bounded_time_and_ends_no_readiness() {
 }
 
 #[test]
+fn answers_of_an_audit_extend_the_wait_for_its_result() {
+    let unready_seconds =
+        Simulation::with_claimant(PeerKind::Seed, false).list_unready_seconds(|seconds, _| match seconds {
+            7 | 14 => Some(create_audit(CLAIMED_WORK, 500)),
+            21 => Some(create_audit(CLAIMED_WORK, 1500)),
+            _ => None,
+        });
+    assert_seconds(unready_seconds, 0..21 + PROOF_SECONDS);
+}
+
+#[test]
 fn near_chain_delays_a_start_only_while_new_blocks_arrive_and_ends_no_readiness() {
     let chain = create_chain(TIP_WORK + SUFFIX_WORK, false);
     // A block arrives every 5 s, and the download starts again after `block_count` blocks.
