@@ -16,7 +16,7 @@ use crate::{
 
 /// The time between the starts of two audits. On a slow link, one for each seed would delay all of them.
 const STAGGER_DELAY: Duration = Duration::from_millis(400);
-/// The pause after a peer's audit doubles between these, for as long as it claims more work.
+/// The pause after a peer's audit doubles between these, for as long as it claims more work. A refuted peer gets the longest.
 const INITIAL_BACKOFF: Duration = Duration::from_secs(2);
 const MAXIMUM_BACKOFF: Duration = Duration::from_secs(64);
 
@@ -29,7 +29,8 @@ struct AuditSchedule {
 pub(super) struct ClaimAudits {
     context: Arc<SyncContext>,
     source_ip: Option<IpAddr>,
-    tasks: JoinSet<PublicKey>,
+    /// Each returns its peer's key, and the least backoff.
+    tasks: JoinSet<(PublicKey, Duration)>,
     schedules: HashMap<PublicKey, AuditSchedule>,
     next_start_time: Instant,
 }
@@ -54,9 +55,10 @@ impl ClaimAudits {
     /// Starts the audit that is due among `claimants`, the listed peers that claim more work than `snapshot` has.
     pub fn update_audits(&mut self, claimants: &[(PublicKey, &Peer)], snapshot: &Snapshot, now: Instant) {
         while let Some(result) = self.tasks.try_join_next() {
-            let key = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+            let (key, least_backoff) =
+                result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
             self.schedules.entry(key).and_modify(|schedule| {
-                schedule.backoff = (schedule.backoff * 2).clamp(INITIAL_BACKOFF, MAXIMUM_BACKOFF);
+                schedule.backoff = (schedule.backoff * 2).clamp(least_backoff, MAXIMUM_BACKOFF);
                 schedule.due_time = Some(now + schedule.backoff);
             });
         }
@@ -93,11 +95,12 @@ impl ClaimAudits {
             match audit_claim(&address, claimed_work, &prover, source_ip, report_progress).await {
                 Ok(_) => {}
                 Err(error @ AuditError::Refuted(_)) => {
-                    tracing::warn!(peer = %address, %error, "a peer failed an audit")
+                    tracing::warn!(peer = %address, %error, "a peer failed an audit");
+                    return (key, MAXIMUM_BACKOFF);
                 }
                 Err(error) => tracing::debug!(peer = %address, %error, "a peer failed an audit"),
             }
-            key
+            (key, INITIAL_BACKOFF)
         });
     }
 }

@@ -31,6 +31,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(8);
 /// Replaces that for a listed peer while valid headers or opened blocks of a deep fork keep arriving, as on a slow link.
 const SLOW_CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+/// The longest gap between two such arrivals. On a full link of 24 kbit/s, one lost packet causes a gap of over 8 s.
+const FORK_DATA_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node redials its seed each second, and a lost connect is repeated after at most 3 s.
 const LISTENING_DURATION: Duration = Duration::from_secs(4);
 /// How long a quorum of settled peers must last, so that a heavier chain can cross a few hops.
@@ -266,10 +268,10 @@ impl ReadinessDecision {
     fn get_claim_deadline(&mut self, peer: &PeerObservation, now: Instant) -> Instant {
         let claim_time = *self.conditions.claim_times.entry(peer.listed_key).or_insert(now);
         let start_time = self.heavier_chains.block_time.map_or(claim_time, |time| time.max(claim_time));
-        let header_time = self.heavier_chains.fork_data_time.filter(|_| peer.listed_key.is_some());
-        let header_deadline =
-            header_time.map(|time| (time + CLAIM_TIMEOUT).min(start_time + SLOW_CLAIM_TIMEOUT));
-        (start_time + CLAIM_TIMEOUT).max(header_deadline.unwrap_or(start_time))
+        let data_time = self.heavier_chains.fork_data_time.filter(|_| peer.listed_key.is_some());
+        let data_deadline =
+            data_time.map(|time| (time + FORK_DATA_TIMEOUT).min(start_time + SLOW_CLAIM_TIMEOUT));
+        (start_time + CLAIM_TIMEOUT).max(data_deadline.unwrap_or(start_time))
     }
 
     /// Returns `None` if the node has no seeds, or enough outbound peers confirm the tip.

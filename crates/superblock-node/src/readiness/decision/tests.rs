@@ -245,11 +245,11 @@ fn cheap_deep_fork_delays_a_start_for_a_bounded_time_and_ends_no_readiness() {
 fn answers_of_an_audit_extend_the_wait_for_its_result() {
     let unready_seconds =
         Simulation::with_claimant(PeerKind::Seed, false).list_unready_seconds(|seconds, _| match seconds {
-            7 | 14 => Some(create_audit(CLAIMED_WORK, 500)),
-            21 => Some(create_audit(CLAIMED_WORK, 1500)),
+            7 | 26 => Some(create_audit(CLAIMED_WORK, 500)),
+            45 => Some(create_audit(CLAIMED_WORK, 1500)),
             _ => None,
         });
-    assert_seconds(unready_seconds, 0..21 + PROOF_SECONDS);
+    assert_seconds(unready_seconds, 0..45 + PROOF_SECONDS);
 }
 
 #[test]
