@@ -324,7 +324,11 @@ async fn damaged_or_missing_kept_chain_is_a_defect() {
     assert_eq!(fixture.count_kept_defects(), 0);
     fixture.erase_records(690..691);
     assert_eq!(fixture.count_kept_defects(), 1);
-    fs::remove_dir_all(fixture.find_kept_directory()).unwrap();
+    // Only release 0.4.0 writes the marker that shows a missing chain.
+    let kept_directory = fixture.find_kept_directory();
+    let marker_name = format!("node.{}", kept_directory.file_name().unwrap().display());
+    fs::write(kept_directory.with_file_name(marker_name), []).unwrap();
+    fs::remove_dir_all(kept_directory).unwrap();
     assert_eq!(fixture.count_kept_defects(), 1);
     let node = superblock_node::Node::start(fixture.setup.config.clone()).await.unwrap();
     wait_until("the node has removed the marker", || fixture.count_kept_defects() == 0).await;
