@@ -1,1 +1,71 @@
 # Readiness by proof
+
+## Problem
+
+A deep fork's headers show more work only in their last batch. Until then a heavier fork and a cheap one give a node the same inputs, so every
+rule that awaited the first also gave a hostile seed that time ([T29](bugs/t29-ready-during-fork-download.md)). 0.4.0 rationed it: 60 s a day for a minority,
+three attempts, eight leaders, eight restarts. Three trackers inferred those events from seven fields of each peer, and a node was still ready on a lighter
+fork for most of a slow download.
+
+## Decision
+
+The node asks the question that a wallet asks. `claim_audit` opens blocks at depths 0, k, 4k, 16k and so on, takes the last one that the local chain has too,
+and samples the work after it. It uses the proof crate's `Opening`, `KnownHeaders` and `SampleLog`. Audits and downloads send three kinds of event to one table of
+proved chains, and a claim without a proof gets one wait. Real work bounds everything else, so repeated blocks may count without limit.
+
+One of three seeds has a heavier fork of a chain of 200,000 blocks, behind a link with a queue of 16 KB. The table has the seconds for which the node was ready on its
+lighter fork, until it adopted the other or 260 s had passed. Each is one run of real processes, with `tc` on loopback.
+
+| link | depth | lead over the lighter fork | node | 0.4.0 | first version | now |
+|---|---|---|---|---|---|---|
+| 2 Mbit/s | 50,000 | 50% | ready | 0.2 | 0.2 | 0.2 |
+| 128 kbit/s | 21,000 | 50% | ready | 211 | 3.3 | 1.7 |
+| 24 kbit/s | 50,000 | 50% | ready | 120 | 11.5 | 11.5 |
+| 24 kbit/s | 50,000 | 50% | starting | 188 | 4.5 | 0 |
+| 24 kbit/s | 50,000 | the least that `reorg` mines | ready | 203 | 110 | 54 |
+
+**Costs.** On the slowest link 0.4.0 first became unready after 4 s, and the audit needs 12 s, or 54 s in a close race. An unproved claim delays a start by 8 s instead of 5.
+The code did not shrink: the readiness has 1,919 lines instead of 1,916, and the audit 341 more. The rules went from 877 lines to 756, but the seeds' votes, the clock, the
+problems and the announcements among the known tips all remain, and the known peers are new.
+
+## Options for the audit
+
+These were compared by argument.
+
+| option | why not |
+|---|---|
+| Run the client's sync against the seed. | It first downloads the proof, which the bound on real work does not need. It refuses a close race and an unready peer, and it knows the local chain only as a stored proof. |
+| Find the fork point by prefix roots, as a wallet does. | The node has the whole chain, so any opened block locates the fork. Samples that hit common blocks refine it without another round. |
+| 64 bits, as for a wallet. | A false pass selects no tip, and costs 3 minutes of readiness. With 20 bits, 128 samples show 90% of the work instead of 71%. |
+| Await the claimed work after an audit. | A seed could add 5% of unmined work to the honest chain, and keep each node that catches up unready for 3 more minutes. |
+| Fix a chain as distant when it is proved. | One withheld block on top of the honest chain would do the same. The table compares each chain with the current tip. |
+| Name only the proved work as a known tip. | An audit shows half to nine tenths of the work, so a wallet could adopt a fork between that and the claim. The seeds' announcements stay known tips. |
+| Treat a close race as unproved. | Two halves of a partition are the usual deep fork, and the node would be ready for the whole download. |
+| Treat a close race as proved. | An orphaned branch with a little unmined work passes too, again after each block. So it counts once a day. |
+| Stop every miner for a proved chain. | A peer that repeats the same blocks would stop the miners whose work ends its lead. |
+
+## Wrong guesses
+
+- **Only the audit's result matters.** A close race has shown enough after half of its samples. Each answer is now an event, which took it from 110 s to 54 and 61 s in two runs.
+- **8 s between two responses is enough for any link.** At 24 kbit/s a starting node was ready for 4.5 s, with or without the audit's answers as progress. The connections' counters
+  showed 8 s without a byte of headers while the audit's response crossed. Valid data of a deep fork now extends the wait by 20 s, up to 60 s in all.
+
+## An old disk
+
+A restored miner without seeds was ready at once, filled 20 hours with cheap blocks, and outmined the 36 that it lacked (N36). It knew no peer, but two knew it.
+
+- A miner with an old tip listens for 4 s, and gives inbound claims their wait. Followers redial each second. Other nodes do not wait, because a wallet treats them as lagging peers.
+- The node saves the sockets of its last 32 outbound peers. At a start it dials those and the listed peers, and with an old tip it needs a ready one or a quorum.
+- Making those peers seeds was rejected: a network's first node, and one whose followers are gone, would never start. They get 60 s.
+- **Still possible:** a miner whose known peers all stay away for those 60 s, or whose unknown followers for 4 s, mines on its old tip. It cannot tell that from being the first node. Seeds have no such timeout.
+
+The same file ends the deadlock of names that resolve only for ready nodes (N43), as long as the addresses stay.
+
+## The miner's clock and rate
+
+**A step of all clocks (N41).** No seed disputes it, so the miner filled 9 hours, and after the correction every tip was in the future. Setting those blocks aside was rejected:
+wallets accept a day of skew and may have confirmed them, and a node cannot tell them from valid blocks under a slow clock ([N21](bugs/n21-deleted-valid-blocks.md)).
+The miner instead keeps its earlier time for 10 minutes after a step ahead, since an early timestamp is always valid. A longer step, or a start during one, still stops the network until the clock reaches the blocks.
+
+**The rate after an outage (N42).** The miner took its rate from the first difficulty that it saw, which the gap had lowered fifteenfold. Reading it before the gap is filled
+fails for a second miner, and for a restart during the recovery. It now takes the highest difficulty among the recent blocks with a maximal timestamp step: 29.9 hashes an interval after the outage, against 30 before.

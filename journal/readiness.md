@@ -10,7 +10,7 @@ ready to confirm another.
 ## Options
 
 These were compared by counterexample, not by timing. Each counterexample is a test in
-`crates/superblock-node/src/readiness/tracker/tests.rs` or `crates/superblock-node/tests/network`.
+`crates/superblock-node/src/readiness/decision/tests.rs` or `crates/superblock-node/tests/network`.
 
 | rule | counterexample |
 |---|---|

@@ -36,4 +36,4 @@ Take a node whose clock is 8 hours fast, then right, then fast again, with corre
 The node's files, messages and clock readings are the same in both histories. In the second, the kept chain is the heaviest valid one and no other node has it, so a node that hid it would let wallets adopt less work.
 `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow` requires that restoration.
 
-The expected failure `second_clock_jump_restores_no_block_of_the_first` shows the first history. Before it fails, it checks that the node is unready meanwhile, and first vouches for the network's chain after the correction.
+`second_clock_jump_restores_the_blocks_of_the_first_but_the_node_never_vouches_for_them` asserts the first history as a limit. It checks that the node is unready meanwhile, and first vouches for the network's chain after the correction.
