@@ -3,6 +3,7 @@
 pub mod files;
 mod fixture;
 pub mod messages;
+pub mod monitors;
 pub mod relay;
 pub mod seeds;
 pub mod store;

@@ -69,7 +69,7 @@ pub(crate) fn respond_to_datagram(source: &dyn TipSource, datagram: &[u8]) -> Ve
 pub fn check_datagram(bytes: &[u8]) {
     let (request, replies) = (DatagramRequest::decode(bytes), respond_to_datagram(&*HONEST, bytes));
     assert_eq!(request.as_ref().and_then(|request| DatagramRequest::decode(&request.encode())), request);
-    assert_eq!(replies.is_empty(), request.is_none());
+    assert_eq!(replies.is_empty(), matches!(request, None | Some(DatagramRequest::Complaint { .. })));
     for reply in &replies {
         assert!(reply.len() <= MAXIMUM_DATAGRAM_SIZE && DatagramRequest::decode(reply).is_none());
         assert_eq!(DatagramReply::decode(reply).unwrap().encode(), *reply);

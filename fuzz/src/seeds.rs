@@ -12,13 +12,14 @@ use superblock_wire::{
     NetworkFile, PublicKey, Request, StreamResponder,
     datagram::{ByteRange, DatagramReply, DatagramRequest, Tag},
     encode, encode_update,
-    message::encode_batch,
+    message::{encode_batch, shorten_hash},
 };
 
 use crate::{
     files::{create_peer_list, save_wallet_state, sign_peer_lists},
     fixture::{CONSENSUS, DIRECTORY, HONEST, RIVALS, TIP_HEIGHT},
     messages::{KEY_PAIR, NONCE, respond_to_datagram},
+    monitors::{create_complaint, create_relayed_attestations},
     relay::{PEER_EXCHANGE, create_relay_request, create_relayed_claims},
     store::{FIXTURE_PATH, SEGMENT_NAME, split_frames},
     verifiers::{HeaderPlan, mine_proof_file},
@@ -40,6 +41,14 @@ fn add_message_seeds(add_seed: AddSeed) {
     let view = &**HONEST.view();
     let mut requests =
         vec![Request::Claim, Request::Details, Request::PeerList, Request::Relay(create_relay_request())];
+    let (tip, batch) =
+        (shorten_hash(&HONEST.tip().hash), vec![encode(&Request::Ancestry { stored_height: 20 })]);
+    add_seed("request", &encode(&Request::SignedBatch { nonce: NONCE, tip, requests: batch }));
+    requests.extend([
+        Request::Attest(create_relay_request()),
+        Request::SignedClaim { nonce: NONCE },
+        Request::Complaint(create_complaint(None).into()),
+    ]);
     for height in [1, 65, 203, TIP_HEIGHT - 5, TIP_HEIGHT - 1] {
         let (id, stable_height) = (view.read_transactions(height).unwrap()[0].compute_id(), TIP_HEIGHT - 4);
         let inclusion = InclusionProof::build(view, &id, stable_height).unwrap().unwrap();
@@ -77,21 +86,28 @@ fn add_datagram_seeds(add_seed: AddSeed) {
     add_seed("peer_request", &PEER_EXCHANGE.0.encode());
     for batch_length in [1, 5, 1024] {
         add_seed("relayed_claims", &encode(&create_relayed_claims(batch_length)));
+        add_seed("attestations", &encode(&create_relayed_attestations(batch_length)));
+        add_seed("complaint", &encode(&create_complaint(Some(batch_length))));
     }
+    add_seed("complaint", &encode(&create_complaint(None)));
     let (tag, range) = (Tag::default(), ByteRange { rounded_height: 200, offset: 1, length: 2000 });
     let mut requests = vec![
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: None },
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: Some(range) },
         DatagramRequest::Data { tag, tip: [0; 20], range, cookie: Default::default() },
+        DatagramRequest::Hello { tag },
+        DatagramRequest::Attestation { tag, nonce: NONCE },
+        DatagramRequest::Complaint { tag, complaint: create_complaint(Some(5)).into() },
     ];
     while let Some(request) = requests.pop() {
         add_seed("datagram", &request.encode());
         for reply in respond_to_datagram(&*HONEST, &request.encode()) {
             add_seed("datagram", &reply);
             if let Some(DatagramReply::Claim { cookie, .. }) = DatagramReply::decode(&reply) {
-                let tip = superblock_wire::message::shorten_hash(&HONEST.tip().hash);
+                let tip = shorten_hash(&HONEST.tip().hash);
                 let request = Request::Ancestry { stored_height: 20 };
                 requests.push(DatagramRequest::Relay { tag, cookie, request: create_relay_request() });
+                requests.push(DatagramRequest::Attest { tag, cookie, request: create_relay_request() });
                 requests.push(DatagramRequest::Data { tag, tip, range, cookie });
                 requests.push(DatagramRequest::Query { tag, tip, cookie, offset: 1, length: 2000, request });
             }

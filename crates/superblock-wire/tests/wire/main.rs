@@ -4,6 +4,7 @@ mod datagram;
 mod fixture;
 mod known_tips;
 mod messages;
+mod monitors;
 mod peer_list;
 mod relay;
 mod vectors;

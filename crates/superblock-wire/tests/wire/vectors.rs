@@ -13,6 +13,9 @@ use superblock_wire::{
 use crate::{
     fixture::{PROVER, create_key_pair, get_genesis_hash},
     known_tips::{create_source, request_claim},
+    monitors::{
+        create_attestation, create_direct_complaint, create_relayed_complaint, create_seed, sign_attestation,
+    },
     relay::{create_authenticator, create_batch, create_nonce, sign_root},
 };
 
@@ -73,6 +76,31 @@ fn describe_relay_exchange(batch_length: usize) -> Value {
     })
 }
 
+/// The monitors have the private keys 1 and 2, and the second is omitted.
+fn describe_attestation_exchange() -> Value {
+    let (batch, tag, cookie) = (create_batch(5), Tag { session: 1, request: 2 }, Cookie::default());
+    let peers = [1, 2].map(|byte| shorten_key(&create_key_pair(byte).public_key())).into();
+    let request = RelayRequest { nonce: create_nonce(3), peers };
+    let signed = sign_attestation(create_attestation(&*PROVER, 1, 2), batch.root());
+    json!({
+        "hello": hex::encode(DatagramRequest::Hello { tag }.encode()),
+        "hello_reply": hex::encode(DatagramReply::Hello { tag, cookie, list_version: 300 }.encode()),
+        "request": hex::encode(DatagramRequest::Attest { tag, cookie, request }.encode()),
+        "monitor_request": hex::encode(DatagramRequest::Attestation { tag, nonce: batch.root() }.encode()),
+        "body": hex::encode(encode(&batch.build_attestation_reply(3, [(0, &signed)]))),
+        "monitor_reply": hex::encode(DatagramReply::Attestation { tag, signed, cookie }.encode()),
+    })
+}
+
+/// The first claim came directly and has known tips, and the second was relayed.
+fn describe_complaints() -> [Value; 2] {
+    [create_direct_complaint(create_seed(3)), create_relayed_complaint(create_seed(2), 5)].map(|complaint| {
+        let nonce = hex::encode(complaint.seed.derive_nonce());
+        let request = DatagramRequest::Complaint { tag: Tag::default(), complaint: complaint.into() };
+        json!({"nonce": nonce, "request": hex::encode(request.encode())})
+    })
+}
+
 fn build_vectors() -> Value {
     let (key_pair, (claim, details)) = (create_key_pair(1), PROVER.get_claim());
     let peers = vec![PeerAddress::from_key_pair(&key_pair, ([127, 0, 0, 1], 7400).into())];
@@ -100,6 +128,8 @@ fn build_vectors() -> Value {
         "claims": ([1, 3, 32].map(describe_batch).concat()),
         "known_tips": describe_known_tips(),
         "relayed_claims": ([1, 5, 1024].map(describe_relay_exchange)),
+        "attestations": describe_attestation_exchange(),
+        "complaints": describe_complaints(),
         "peer_list_with_roles": format_list(list_with_roles),
         "named_peer_list": format_list(named_list),
         "rotated_peer_list": format_list(rotated_list.unwrap()),
