@@ -11,7 +11,7 @@ use superblock_wire::{
 use crate::{chains::*, harness::*};
 
 /// Returns the claim of `peer`, signed with the key at `key_index`.
-fn sign_claim(peer: &Peer, key_index: usize, nonce: Nonce) -> SignedClaim {
+pub fn sign_claim(peer: &Peer, key_index: usize, nonce: Nonce) -> SignedClaim {
     let genesis = read_block(&peer.chain, 0).hash;
     SignedClaim::sign_batch(&genesis, &KEY_PAIRS[key_index], peer.claim, peer.details, &[nonce]).remove(0)
 }
@@ -37,7 +37,7 @@ fn build_relayed(driver: &Driver, id: RequestId, entries: &[(usize, usize)]) -> 
 }
 
 /// Makes the first peer relay the claims of all peers.
-fn relay_all_claims(driver: &mut Driver) {
+pub fn relay_all_claims(driver: &mut Driver) {
     let indexes = 0..driver.peers.len();
     let id = open_relay_request(driver, indexes.clone());
     let relayed = build_relayed(driver, id, &Vec::from_iter(indexes.enumerate()));
