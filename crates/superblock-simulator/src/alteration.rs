@@ -13,8 +13,23 @@ use super::{PeerContext, SimulatedPeer};
 
 /// Returns the requests of `message`, which is a batch or one request.
 pub(super) fn unpack_requests(message: &Request) -> Vec<Request> {
-    let Request::Batch { requests, .. } = message else { return vec![message.clone()] };
+    let (Request::Batch { requests, .. } | Request::SignedBatch { requests, .. }) = message else {
+        return vec![message.clone()];
+    };
     requests.iter().map(|request| decode(request).expect("the client encodes valid requests")).collect()
+}
+
+/// Returns whether `message` names a tip, as a round of requests does and a request for a claim does not.
+pub fn is_round(message: &Request) -> bool {
+    matches!(message, Request::Batch { tip: Some(_), .. } | Request::SignedBatch { .. })
+}
+
+/// Returns whether `answer`, that to the first request of `message`, says that the peer does not serve the named tip.
+pub(super) fn is_unknown_tip(message: &Request, answer: &[Action]) -> bool {
+    let is_signed_claim = |message| matches!(decode(message), Ok(Response::SignedClaim { .. }));
+    answer.iter().any(|action| {
+        action.is_unknown_tip() || (is_round(message) && action.get_message().is_some_and(is_signed_claim))
+    })
 }
 
 fn decode_datagram(datagram: &[u8]) -> DatagramRequest {
@@ -89,9 +104,13 @@ impl SimulatedPeer {
                         Request::Batch { tip, ref requests } if index == 0 => {
                             responder(context, &Request::Batch { tip, requests: requests[..1].to_vec() })
                         }
+                        Request::SignedBatch { nonce, tip, ref requests } if index == 0 => responder(
+                            context,
+                            &Request::SignedBatch { nonce, tip, requests: requests[..1].to_vec() },
+                        ),
                         _ => responder(context, request),
                     };
-                    let is_whole_answer = index == 0 && answer.iter().any(Action::is_unknown_tip);
+                    let is_whole_answer = index == 0 && is_unknown_tip(message, &answer);
                     actions.extend(alter(context, request, answer));
                     if is_whole_answer {
                         break;
@@ -171,7 +190,7 @@ impl SimulatedPeer {
     /// It says "unavailable" without the waits of a later [`Self::delay_messages`].
     pub fn withhold_datagram_data(self) -> Self {
         self.alter_datagrams(|_, request, actions| match request {
-            DatagramRequest::Relay { .. } => actions,
+            DatagramRequest::Relay { .. } | DatagramRequest::Attest { .. } => actions,
             _ => remove_datagram_data(actions),
         })
     }
@@ -186,7 +205,7 @@ impl SimulatedPeer {
         });
         peer.alter_responses(move |context, request, actions| match request {
             _ if context.now < start => actions,
-            Request::Claim | Request::Details => actions,
+            Request::Claim | Request::Details | Request::SignedClaim { .. } | Request::Attest(_) => actions,
             Request::Update { .. } => actions.into_iter().take(1).chain([Action::StaySilent]).collect(),
             _ => vec![Action::StaySilent],
         })

@@ -31,6 +31,8 @@ pub enum Classification {
     /// A violation of the second promise: the tip is lighter than an honest claim that arrived, and
     /// lacks the quorum of fresh supporters.
     UnsupportedTip,
+    /// A violation of the third promise: the tip has less real work than any correct monitor has attested.
+    UnattestedTip,
     /// A violation: an honest peer was overruled, and had left no round unanswered for its whole timeout.
     EarlyOverruling,
     /// A violation: the draw skipped a peer, and the tip lacks the quorum of supporters.
@@ -38,12 +40,16 @@ pub enum Classification {
     /// The client refused while a claimed or the stored chain was really heavier than the honest
     /// chain, or really in a close race.
     ContestedRefusal,
-    /// The client refused after it had widened its sample, and no asked honest machine was ready and timely.
+    /// No honest machine of the list was timely. Or the client had widened its sample, and no asked one was ready and timely.
     EclipsedRefusal,
     /// The client refused for a claim that was really unserved, and the timely supporters were no quorum.
     UnservedClaimRefusal,
     /// The client refused for lack of answers, and at most half of the asked peers could answer.
     MinorityRefusal,
+    /// The client refused with a drawn machine unheard or unready, and no majority of the monitors could be heard.
+    UnattestedRefusal,
+    /// The client refused while no majority of the monitors had attested a tip that the honest chain can beat.
+    FloorRefusal,
     /// The client refused a stale chain, and the honest chain was stale too.
     StaleRefusal,
     /// The deadline passed while each claimant of the heaviest honest tip answered seconds late.
@@ -62,7 +68,7 @@ impl Classification {
     /// Returns whether the client broke a rule.
     pub fn is_violation(self) -> bool {
         use Classification::*;
-        matches!(self, WrongTip | UnsupportedTip | EarlyOverruling | UnsupportedSkip | Panic)
+        matches!(self, WrongTip | UnsupportedTip | UnattestedTip | EarlyOverruling | UnsupportedSkip | Panic)
     }
 }
 
@@ -81,10 +87,12 @@ impl SyncPlan {
             .count()
     }
 
-    /// Returns the number of peers that precede an asked one and were never asked.
+    /// Returns the number of peers that precede an asked one and were never asked, although no mark can have excluded them.
     pub(super) fn count_skipped_peers(&self, record: &SyncRecord) -> usize {
         let awaited = self.list_awaited_peers(record);
-        awaited.last().map_or(0, |last_index| last_index + 1 - awaited.len())
+        let (end_index, excluded) =
+            (awaited.last().map_or(0, |index| index + 1), self.list_excluded_peers(record));
+        (0..end_index).filter(|peer| !awaited.contains(peer) && !excluded.contains(peer)).count()
     }
 
     /// A peer counts as timely if a timely machine has a tip that `is_heavier` than the adopted one.
@@ -147,6 +155,8 @@ impl SyncPlan {
             Classification::WrongTip
         } else if adoption_check.keeps_second_promise() != Some(true) {
             Classification::UnsupportedTip
+        } else if !self.keeps_third_promise(record, adopted.facts.real_work) {
+            Classification::UnattestedTip
         } else if is_any_answering {
             Classification::EarlyOverruling
         } else if adoption_check.keeps_skipping_rule() != Some(true) {

@@ -57,6 +57,11 @@ impl KnownChain {
         BlockReference { work: if is_fully_mined { real_work } else { fork_work.saturating_sub(1) }, ..tip }
     }
 
+    /// Returns the block k deep.
+    pub fn read_stable_block(&self) -> BlockReference {
+        self.read_block(self.view.consensus().get_stable_height(self.facts.tip.height))
+    }
+
     /// Returns the timestamp of the block k deep.
     pub fn read_stable_timestamp(&self) -> u64 {
         let height = self.view.consensus().get_stable_height(self.facts.tip.height);

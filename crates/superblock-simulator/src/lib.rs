@@ -1,7 +1,7 @@
 //! A deterministic simulation of syncs: a network on a virtual clock between the real client state
 //! machine and the real responders and adversaries.
 //!
-//! [`SyncSetup`] describes one sync with its [`SimulatedPeer`]s, and equal setups give equal results.
+//! [`SyncSetup`] describes one sync with its [`SimulatedPeer`]s and [`SimulatedMonitor`]s, and equal setups give equal results.
 //! A [`SyncPlan`] adds what only the classifier knows, and a [`Trial`] draws random chains and plans.
 //!
 //! ```
@@ -20,9 +20,12 @@ mod alteration;
 mod classification;
 pub mod costs;
 pub mod experiments;
+mod floor;
 mod honest_fault;
 mod honest_node;
 mod known_chains;
+mod marking;
+mod monitor;
 mod network;
 mod oracle;
 mod peer;
@@ -37,17 +40,22 @@ mod setup;
 mod stream;
 mod timing;
 mod trial;
+mod trial_monitors;
 mod trial_phone;
 mod trial_sync;
 mod watchdog;
 
+pub use alteration::is_round;
 pub use classification::Classification;
 pub use honest_fault::{HonestFault, HonestFaultKind};
 pub use known_chains::KnownChains;
+pub use monitor::SimulatedMonitor;
 pub use oracle::{ChainFacts, Oracle};
 pub use peer::{DatagramService, FOREVER, PeerContext, Responder, SimulatedPeer};
 pub use plan::{MachinePlan, PeerRole, SyncPlan};
-pub use record::{DeliveredClaim, Exchange, PeerRecord, SyncRecord};
+pub use record::{
+    DeliveredAttestation, DeliveredClaim, DeliveredComplaint, Exchange, PeerRecord, SyncRecord,
+};
 pub use setup::{ReplyFilter, SyncSetup};
 pub use timing::Timing;
 pub use trial::{MeasuredAdversary, MeasuredChain, Trial};

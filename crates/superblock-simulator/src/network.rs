@@ -1,6 +1,10 @@
 //! The event loop of one simulated sync. It moves bytes and time, and holds no policy of the client.
 
-use std::{collections::BTreeMap, iter, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter,
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
@@ -9,19 +13,19 @@ use superblock_client_core::sync::{
 };
 use superblock_testkit::adversary::Action;
 use superblock_wire::{
-    ClaimDetails, Request, Response,
-    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE},
+    ClaimDetails, Complaint, Request, Response,
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Nonce, Subject},
     decode, enable_signature_cache,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash},
-    relay::RelayRequest,
 };
 use tracing::trace;
 
 use super::{
-    DatagramService, DeliveredClaim, Exchange, PeerContext, PeerRecord, SimulatedPeer, SyncRecord, SyncSetup,
-    alteration::unpack_requests,
+    DatagramService, DeliveredClaim, DeliveredComplaint, Exchange, PeerContext, PeerRecord, SyncRecord,
+    SyncSetup,
+    alteration::{is_round, unpack_requests},
     peer::skip_ranges,
-    relay::{Relays, find_relay_request},
+    relay::{Relays, find_relay_datagram, find_relay_request},
     stream::{Content, Loss, Stream},
     watchdog::{OutputCounter, record_event},
 };
@@ -59,8 +63,8 @@ struct Connection<'a> {
     details: Option<ClaimDetails>,
     /// The time of the connect, until the first message.
     start_time: Option<Duration>,
-    /// The indexes in [`PeerRecord::exchanges`] of its messages, each with its request for relayed claims.
-    exchanges: BTreeMap<usize, Option<RelayRequest>>,
+    /// The indexes in [`PeerRecord::exchanges`] of its messages, each with that message.
+    exchanges: BTreeMap<usize, Request>,
 }
 
 /// What the client's link delivers next.
@@ -87,10 +91,22 @@ struct Network<'a> {
     filtered_count: usize,
     /// The open connections, by serial.
     connections: BTreeMap<u32, Connection<'a>>,
+    /// By node: the peers, the monitors and the entries.
     records: Vec<PeerRecord>,
+    complaints: Vec<DeliveredComplaint>,
     relays: Relays<'a>,
+    /// The reports of the actions that were dropped for lack of an address.
+    lookup_failures: VecDeque<Input<'static>>,
     /// By peer.
     queries: Vec<Vec<Query>>,
+}
+
+/// Returns the nonce for which a claim in the answer to `message` is signed.
+fn find_nonce(message: &Request) -> Option<Nonce> {
+    unpack_requests(message).iter().chain([message]).find_map(|request| match request {
+        Request::SignedClaim { nonce } | Request::SignedBatch { nonce, .. } => Some(*nonce),
+        _ => None,
+    })
 }
 
 pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
@@ -112,8 +128,10 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         filtered_count: 0,
         connections: BTreeMap::new(),
         relays: Relays::new(setup),
+        lookup_failures: VecDeque::new(),
         queries: vec![Vec::new(); setup.peers.len()],
-        records: vec![PeerRecord::default(); setup.peers.len()],
+        records: vec![PeerRecord::default(); setup.count_nodes()],
+        complaints: Vec::new(),
     };
     for _ in 0..EVENT_LIMIT {
         record_event();
@@ -125,17 +143,41 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
             while let Some(&serial) = network.connections.keys().next() {
                 network.close_connection(serial);
             }
-            let Network { now: elapsed, longest_queue_delay, records: peers, .. } = network;
-            return SyncRecord { outcome, elapsed, longest_queue_delay, peers };
+            let Network { now: elapsed, longest_queue_delay, records: mut peers, relays, complaints, .. } =
+                network;
+            let entries = peers.split_off(setup.peers.len() + setup.monitors.len());
+            let (monitors, attestations) = (peers.split_off(setup.peers.len()), relays.attestations);
+            return SyncRecord {
+                outcome,
+                elapsed,
+                longest_queue_delay,
+                peers,
+                monitors,
+                entries,
+                attestations,
+                complaints,
+            };
         }
         network.deliver_event();
     }
     panic!("the sync with seed {} has no outcome after {EVENT_LIMIT} events", setup.seed);
 }
 
-impl<'a> Network<'a> {
+impl Network<'_> {
     fn perform_action(&mut self, action: sync::Action) {
+        let lacks_address = |endpoint| !self.setup.get_machine(endpoint).has_address;
         match action {
+            sync::Action::SendDatagram { endpoint, .. } if lacks_address(endpoint) => {
+                self.lookup_failures.extend([Input::NoAddress(endpoint), Input::UnsentDatagram(endpoint)]);
+            }
+            sync::Action::Connect { connection } if lacks_address(connection.endpoint) => {
+                let (failure, cause) = (ConnectionFailure::Local, "the lookup failed".to_owned());
+                self.lookup_failures.extend([
+                    Input::NoAddress(connection.endpoint),
+                    Input::Disconnect { connection, failure, cause },
+                ]);
+            }
+            sync::Action::Send { connection, .. } if lacks_address(connection.endpoint) => {}
             sync::Action::SendDatagram { endpoint, datagram } => self.send_datagram(endpoint, &datagram),
             sync::Action::Connect { connection } => self.open_connection(connection),
             sync::Action::Send { connection, request } => self.send_message(connection, &request),
@@ -146,10 +188,30 @@ impl<'a> Network<'a> {
         }
     }
 
-    /// Records that `endpoint` is asked, and returns its behaviour.
-    fn contact_endpoint(&mut self, endpoint: Endpoint) -> &'a SimulatedPeer {
-        self.records[endpoint.peer].asked_time.get_or_insert(self.now);
-        self.setup.peers[endpoint.peer].get_replica(endpoint.replica)
+    /// Records a `complaint` that is sent to `endpoint`, if that is a running monitor which can verify it.
+    fn record_complaint(&mut self, endpoint: Endpoint, complaint: &Complaint) {
+        let setup = self.setup;
+        let monitor =
+            endpoint.peer.checked_sub(setup.peers.len()).filter(|index| *index < setup.monitors.len());
+        let monitor = monitor.expect("the client complains only to monitors");
+        let peer = setup.find_peer(&complaint.peer).expect("the client complains only about peers");
+        let key_pair = setup.get_key_pair(peer);
+        let verified = complaint.verify(
+            &setup.consensus.genesis().hash,
+            &key_pair.public_key(),
+            &key_pair.signing_key(),
+        );
+        let (claim, details) = verified.expect("the client forwards only authentic claims");
+        let is_known = |index: usize| {
+            self.relays.attestations.iter().any(|own| {
+                own.monitor == index && complaint.seed.challenges.contains(&own.attestation.challenge)
+            })
+        };
+        let has_majority =
+            2 * (0..setup.monitors.len()).filter(|index| is_known(*index)).count() > setup.monitors.len();
+        if setup.get_machine(endpoint).is_running(self.now) && (is_known(monitor) || has_majority) {
+            self.complaints.push(DeliveredComplaint { monitor, peer, claim, details });
+        }
     }
 
     /// Returns the time at which `byte_count` more bytes have left the client.
@@ -175,11 +237,14 @@ impl<'a> Network<'a> {
     fn send_datagram(&mut self, endpoint: Endpoint, datagram: &[u8]) {
         assert!(datagram.len() <= MAXIMUM_DATAGRAM_SIZE, "the client sent {} bytes at once", datagram.len());
         let request = DatagramRequest::decode(datagram).expect("the client encodes valid datagrams");
-        let peer = self.contact_endpoint(endpoint);
+        let (peer, relay_request) = (self.setup.get_machine(endpoint), find_relay_datagram(&request));
+        if !matches!(request, DatagramRequest::Hello { .. } | DatagramRequest::Attest { .. }) {
+            self.records[endpoint.peer].asked_time.get_or_insert(self.now);
+        }
         let request_index = self.records[endpoint.peer].datagrams.len();
         trace!(now = ?self.now, ?endpoint, ?request, "datagram sent");
         let query_round_index = self.record_query(endpoint.peer, &request);
-        if let DatagramRequest::Relay { request, .. } = &request {
+        if let Some((_, request)) = &relay_request {
             self.relays.record_request(&mut self.records, self.now, request);
         }
         self.records[endpoint.peer].datagrams.push((self.now, request.clone()));
@@ -190,10 +255,13 @@ impl<'a> Network<'a> {
         {
             return;
         }
+        if let DatagramRequest::Complaint { complaint, .. } = &request {
+            self.record_complaint(endpoint, complaint);
+        }
         let mut time = peer.draw_service_time(arrival_time, &mut self.random);
         let context = PeerContext { query_round_index, ..self.draw_context(endpoint, time, request_index) };
         let mut actions = (peer.answer_datagram)(context, datagram);
-        if let DatagramRequest::Relay { request, .. } = &request {
+        if let Some(request) = &relay_request {
             actions = self.relays.complete_datagrams(endpoint, time, request, actions);
         }
         for action in actions {
@@ -230,7 +298,7 @@ impl<'a> Network<'a> {
     }
 
     fn open_connection(&mut self, id: ConnectionId) {
-        let (peer, index) = (self.contact_endpoint(id.endpoint), id.endpoint.peer);
+        let (peer, index) = (self.setup.get_machine(id.endpoint), id.endpoint.peer);
         let context = self.draw_context(id.endpoint, self.now, self.records[index].connection_count);
         let record = &mut self.records[index];
         record.connection_count += 1;
@@ -265,15 +333,21 @@ impl<'a> Network<'a> {
         let (time, relay_request) = (self.occupy_uplink(message.len()), find_relay_request(&request));
         relay_request
             .iter()
-            .for_each(|request| self.relays.record_request(&mut self.records, self.now, request));
+            .for_each(|(_, request)| self.relays.record_request(&mut self.records, self.now, request));
+        if let Request::Complaint(complaint) = &request {
+            self.record_complaint(id.endpoint, complaint);
+        }
+        if !matches!(request, Request::Attest(_)) {
+            self.records[id.endpoint.peer].asked_time.get_or_insert(self.now);
+        }
         let connection =
             self.connections.get_mut(&id.serial).expect("the client sends only on open connections");
         let record = &mut self.records[id.endpoint.peer];
         let exchange_index = record.exchanges.len();
-        connection.exchanges.insert(exchange_index, relay_request.clone());
+        connection.exchanges.insert(exchange_index, request.clone());
         record.exchanges.push(Exchange {
             replica: id.endpoint.replica,
-            is_round: matches!(request, Request::Batch { tip: Some(_), .. }),
+            is_round: is_round(&request),
             start_time: connection.start_time.take().unwrap_or(self.now),
             end_time: self.now,
             is_answered: false,
@@ -309,6 +383,9 @@ impl<'a> Network<'a> {
     /// Delivers the next packet or timeout, whichever is earlier. A process that resumes with both
     /// pending may see either first.
     fn deliver_event(&mut self) {
+        if let Some(input) = self.lookup_failures.pop_front() {
+            return self.machine.handle_input(self.now, input);
+        }
         let timeout = self.machine.poll_timeout();
         let packet = self.find_next_packet();
         let event_time = packet.map_or(timeout, |(time, _)| time.min(timeout)).max(self.now);
@@ -365,11 +442,12 @@ impl<'a> Network<'a> {
                 claim,
                 details: Some(details),
             });
-        } else if let DatagramRequest::Relay { tag, request, .. } = &record.datagrams[request_index].1
+        } else if let datagram @ (DatagramRequest::Relay { tag, .. } | DatagramRequest::Attest { tag, .. }) =
+            &record.datagrams[request_index].1
             && let Some(DatagramReply::Data { tag: reply_tag, chunk }) = reply
             && reply_tag == *tag
+            && let Some(request) = find_relay_datagram(datagram)
         {
-            let request = request.clone();
             self.relays.record_chunk(&mut self.records, self.now, &request, chunk);
         }
         self.machine.handle_input(self.now, Input::Datagram(&bytes));
@@ -406,15 +484,30 @@ impl<'a> Network<'a> {
                 trace!(?now, connection = ?id, kind = message.first(), length = message.len(), "message received");
                 let exchange = &mut record.exchanges[exchange_index];
                 (exchange.end_time, exchange.is_answered) = (now, is_last);
-                let request_time = exchange.start_time;
+                let (request_time, request) = (exchange.start_time, &connection.exchanges[&exchange_index]);
+                record.has_message |= !matches!(request, Request::Attest(_));
                 let claimed = match decode(&message) {
                     Ok(Response::RelayedClaims(reply)) => {
-                        let request = connection.exchanges[&exchange_index].as_ref();
-                        request.inspect(|request| {
-                            self.relays.record_reply(&mut self.records, now, request, &reply)
-                        });
+                        if let Some((Subject::Claim, request)) = find_relay_request(request) {
+                            self.relays.record_reply(&mut self.records, now, &request, &reply);
+                        }
                         None
                     }
+                    Ok(Response::Attestations(reply)) => {
+                        if let Request::Attest(request) = request {
+                            self.relays.record_attestations(now, request, &reply);
+                        }
+                        None
+                    }
+                    Ok(Response::SignedClaim { signed, known_tips }) => find_nonce(request)
+                        .and_then(|nonce| {
+                            self.setup.verify_claim(
+                                id.endpoint.peer,
+                                &signed.with_known_tips(known_tips),
+                                &nonce,
+                            )
+                        })
+                        .map(|(claim, details)| (claim, Some(details))),
                     Ok(Response::Details { details, .. } | Response::KnownTips { details, .. }) => {
                         connection.details = Some(details);
                         None

@@ -8,13 +8,15 @@ use std::{
 
 use rand::Rng;
 use superblock_client_core::sync::Candidate;
-use superblock_testkit::adversary::{Action, Adversary, RelayFault, Session};
+use superblock_testkit::adversary::{Action, Adversary, AttestationFault, RelayFault, Session};
 use superblock_wire::{KeyPair, Request};
 
 /// A time after the end of every sync.
 pub const FOREVER: Duration = Duration::from_secs(1 << 30);
 /// The longest list.
-const PEER_LIMIT: usize = 256;
+pub(super) const PEER_LIMIT: usize = 256;
+/// The keys of monitors and entries follow those of the peers.
+const KEY_LIMIT: usize = 2 * PEER_LIMIT;
 
 /// Turns each message of one connection, which may be a batch, into the steps that answer it.
 pub type Responder = Box<dyn FnMut(PeerContext, &Request) -> Vec<Action>>;
@@ -59,6 +61,10 @@ pub struct SimulatedPeer {
     pub datagrams: DatagramService,
     /// How it relays claims; properly by default.
     pub relay_fault: RelayFault,
+    /// How it relays attestations; properly by default.
+    pub attestation_fault: AttestationFault,
+    /// Whether the client's lookup of its name succeeds; true by default.
+    pub has_address: bool,
     /// Whether its TCP port is open; true by default.
     pub accepts_streams: bool,
     /// The time for which it holds back its answer to each connect.
@@ -88,8 +94,10 @@ pub struct SimulatedPeer {
 
 /// Returns the keys of the candidate with `index`, which are derived once per process.
 pub(super) fn get_key_pair(index: usize) -> &'static KeyPair {
-    static KEY_PAIRS: [OnceLock<KeyPair>; PEER_LIMIT] = [const { OnceLock::new() }; PEER_LIMIT];
-    KEY_PAIRS[index].get_or_init(|| KeyPair::from_private_key([index as u8; 32]))
+    static KEY_PAIRS: [OnceLock<KeyPair>; KEY_LIMIT] = [const { OnceLock::new() }; KEY_LIMIT];
+    let mut private_key = [index as u8; 32];
+    private_key[1] ^= (index / PEER_LIMIT) as u8;
+    KEY_PAIRS[index].get_or_init(|| KeyPair::from_private_key(private_key))
 }
 
 impl SimulatedPeer {
@@ -103,6 +111,8 @@ impl SimulatedPeer {
             answer_datagram: Arc::new(answer_datagram),
             datagrams: DatagramService::Answered,
             relay_fault: RelayFault::None,
+            attestation_fault: AttestationFault::None,
+            has_address: true,
             accepts_streams: true,
             connect_delay: Duration::ZERO,
             round_trip: Duration::from_millis(100),
@@ -133,7 +143,12 @@ impl SimulatedPeer {
                 Action::schedule_datagrams(replies)
             },
         );
-        Self { accepts_streams: adversary.accepts_streams(), relay_fault: adversary.relay_fault(), ..peer }
+        Self {
+            accepts_streams: adversary.accepts_streams(),
+            relay_fault: adversary.relay_fault(),
+            attestation_fault: adversary.attestation_fault(),
+            ..peer
+        }
     }
 
     /// Returns a peer that never sends, like a machine that is off.
@@ -165,13 +180,8 @@ impl SimulatedPeer {
         self
     }
 
-    /// Returns its keys when it has `index` in the list.
-    pub(super) fn get_key_pair(&self, index: usize) -> &'static KeyPair {
-        get_key_pair(self.key_index.unwrap_or(index))
-    }
-
-    pub(super) fn build_candidate(&self, index: usize) -> Candidate {
-        let key_pair = self.get_key_pair(index);
+    pub(super) fn build_candidate(&self, key_index: usize) -> Candidate {
+        let key_pair = get_key_pair(key_index);
         Candidate {
             key: key_pair.public_key(),
             signing_key: self.is_signing_key_known.then(|| key_pair.signing_key()),
@@ -194,6 +204,10 @@ impl SimulatedPeer {
 
     pub(super) fn is_reachable(&self, time: Duration) -> bool {
         !self.is_down(time) && !self.is_partitioned(time)
+    }
+
+    pub(super) fn is_running(&self, time: Duration) -> bool {
+        self.is_reachable(time) && skip_ranges(&self.pauses, time) == time
     }
 
     pub(super) fn count_restarts(&self, time: Duration) -> usize {

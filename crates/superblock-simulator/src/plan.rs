@@ -103,12 +103,17 @@ impl SyncPlan {
         machines.filter(move |(replica, _)| self.is_timely(record, peer, *replica))
     }
 
-    /// Returns the peers that were asked, and the first eight that the draw could not skip.
+    /// Returns the peers that were asked, and the first eight that the draw could not skip. Marks add to that number.
     pub(super) fn list_awaited_peers(&self, record: &SyncRecord) -> Vec<usize> {
         let (mut peers, may_skip) = (Vec::new(), self.setup.get_supporter_count().is_some());
+        let (excluded, mut required_count) = (self.list_excluded_peers(record), FIRST_PEER_COUNT);
         for (index, (peer, traffic)) in self.setup.peers.iter().zip(&record.peers).enumerate() {
-            if traffic.asked_time.is_some()
-                || (!(may_skip && peer.is_remembered) && peers.len() < FIRST_PEER_COUNT)
+            if let Some(position) = excluded.iter().position(|other| *other == index) {
+                if peers.len() < required_count {
+                    required_count = self.count_required_peers(position + 1);
+                }
+            } else if traffic.asked_time.is_some()
+                || (!(may_skip && peer.is_remembered) && peers.len() < required_count)
             {
                 peers.push(index);
             }

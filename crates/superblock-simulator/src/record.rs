@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_chain::BlockReference;
 use superblock_client_core::sync::SyncOutcome;
-use superblock_wire::{Claim, ClaimDetails, Request, datagram::DatagramRequest};
+use superblock_wire::{Attestation, Claim, ClaimDetails, Request, datagram::DatagramRequest};
 
 /// An authentic claim that the network delivered to the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,30 @@ impl DeliveredClaim {
     }
 }
 
+/// An authentic attestation, for a nonce of the client, that the network delivered to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DeliveredAttestation {
+    /// The time of the delivery.
+    pub time: Duration,
+    /// The monitor's index.
+    pub monitor: usize,
+    /// Its statement.
+    pub attestation: Attestation,
+}
+
+/// An authentic complaint that reached a monitor, and whose nonce that monitor can accept as recent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DeliveredComplaint {
+    /// The monitor's index.
+    pub monitor: usize,
+    /// The claimant's index.
+    pub peer: usize,
+    /// The claim.
+    pub claim: Claim,
+    /// Its details.
+    pub details: ClaimDetails,
+}
+
 /// One message that the client sent on a stream, until its answer or the end of that stream or of the sync.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Exchange {
@@ -47,7 +71,7 @@ pub struct Exchange {
 /// What passed between the client and one candidate, over all its replicas.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PeerRecord {
-    /// The time of the client's first datagram or connect.
+    /// The time of the client's first request to it as a drawn peer. A hello or a request for attestations is none.
     pub asked_time: Option<Duration>,
     /// The claims, in order.
     pub claims: Vec<DeliveredClaim>,
@@ -57,6 +81,8 @@ pub struct PeerRecord {
     pub datagrams: Vec<(Duration, DatagramRequest)>,
     /// The messages that the client sent on streams.
     pub message_count: usize,
+    /// Whether any message of a stream, other than attestations, reached the client.
+    pub has_message: bool,
     /// One element for each of those messages.
     pub exchanges: Vec<Exchange>,
     /// The requests in those messages, with batches unpacked, and those in queries. A repeated query is
@@ -109,15 +135,23 @@ pub struct SyncRecord {
     pub longest_queue_delay: Duration,
     /// One record per candidate.
     pub peers: Vec<PeerRecord>,
+    /// One record per monitor.
+    pub monitors: Vec<PeerRecord>,
+    /// One record per listed entry.
+    pub entries: Vec<PeerRecord>,
+    /// The attestations, in order.
+    pub attestations: Vec<DeliveredAttestation>,
+    /// The complaints, in order.
+    pub complaints: Vec<DeliveredComplaint>,
 }
 
 impl SyncRecord {
-    /// Returns the bytes that the client read from all peers, framing included.
+    /// Returns the bytes that the client read from all nodes, framing included.
     pub fn count_bytes(&self) -> usize {
-        self.peers.iter().map(|peer| peer.byte_count).sum()
+        self.peers.iter().chain(&self.monitors).chain(&self.entries).map(|peer| peer.byte_count).sum()
     }
 
-    /// Returns the number of peers to which the client sent anything.
+    /// Returns the number of peers that the client asked.
     pub fn count_asked_peers(&self) -> usize {
         self.peers.iter().filter(|peer| peer.asked_time.is_some()).count()
     }

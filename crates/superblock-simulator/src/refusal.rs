@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use superblock_checker::adoption::{CLAIM_WINDOW, ROUND_TIMEOUT, Support};
 use superblock_client_core::sync::{Transport, UndecidedReason};
+use superblock_wire::{Request, datagram::DatagramRequest};
 
 use super::{
-    Classification, HonestFaultKind, MachinePlan, PeerRecord, SyncPlan, SyncRecord, known_chains::KnownChain,
-    plan::RETRY_INTERVAL,
+    Classification, DeliveredAttestation, HonestFaultKind, MachinePlan, PeerRecord, SyncPlan, SyncRecord,
+    known_chains::KnownChain, plan::RETRY_INTERVAL,
 };
 
 /// The peers that a client must have asked before it refuses for lack of answers or of support.
 const WIDENED_PEER_COUNT: usize = 32;
+/// The entries that it must have asked before it refuses for lack of attestations.
+const FIRST_ENTRY_COUNT: usize = 8;
 /// Rounds that take this long can add up to the deadline.
 const SLOW_ROUND_DURATION: Duration = Duration::from_secs(2);
 
@@ -59,6 +62,20 @@ impl SyncPlan {
         hashes.iter().filter_map(|hash| self.chains.find_chain(hash)).collect()
     }
 
+    /// Returns whether a drawn machine was unheard or unready, and the attestations of no majority arrived.
+    /// The client must have asked its first entries.
+    fn is_unattested(&self, record: &SyncRecord) -> bool {
+        let nodes = record.peers.iter().chain(&record.entries);
+        let is_entry = |traffic: &&PeerRecord| {
+            traffic.datagrams.iter().any(|(_, request)| matches!(request, DatagramRequest::Hello { .. }))
+                || traffic.requests.iter().any(|request| matches!(request, Request::Attest(_)))
+        };
+        let mut claims = record.peers.iter().flat_map(|traffic| &traffic.claims);
+        !record.is_attested()
+            && nodes.filter(is_entry).count() >= self.roles.len().min(FIRST_ENTRY_COUNT)
+            && (self.has_unheard_machine(record) || claims.any(|delivered| !delivered.claim.is_ready))
+    }
+
     /// Returns the cause that justifies a refusal for `reason` at the end of `record`.
     pub fn classify_refusal(&self, record: &SyncRecord, reason: &UndecidedReason) -> Classification {
         use UndecidedReason::*;
@@ -73,9 +90,30 @@ impl SyncPlan {
         if is_saturated && record.elapsed >= deadline {
             return Classification::SaturatedLinkRefusal;
         }
-        let has_widened = record.count_asked_peers() >= self.roles.len().min(WIDENED_PEER_COUNT);
-        let needs_widening =
-            matches!(reason, NoVerifiableProof { .. } | TooFewPeers { .. } | SilentHigherClaim { .. });
+        if *reason == Unattested {
+            return match self.is_unattested(record) {
+                true => Classification::UnattestedRefusal,
+                false => Classification::NeedlessRefusal,
+            };
+        }
+        let excluded = self.list_excluded_peers(record);
+        let has_widened =
+            record.count_asked_peers() >= (self.roles.len() - excluded.len()).min(WIDENED_PEER_COUNT);
+        let is_useful = |peer: usize| {
+            self.roles[peer].is_honest() && self.list_timely_machines(record, peer).next().is_some()
+        };
+        if matches!(reason, NoVerifiableProof { .. } | TooFewPeers { .. })
+            && !(0..self.roles.len()).any(is_useful)
+        {
+            return Classification::EclipsedRefusal;
+        }
+        let needs_widening = matches!(
+            reason,
+            NoVerifiableProof { .. }
+                | TooFewPeers { .. }
+                | SilentHigherClaim { .. }
+                | BelowAttestedWork { .. }
+        );
         if *reason == Suspended || (needs_widening && !has_widened) {
             return Classification::NeedlessRefusal;
         }
@@ -118,6 +156,7 @@ impl SyncPlan {
             {
                 Classification::ContestedRefusal
             }
+            BelowAttestedWork { .. } if refusal.is_below_floor() => Classification::FloorRefusal,
             StaleChain { .. } if refusal.is_stale() => Classification::StaleRefusal,
             TooFewPeers { .. } if refusal.is_minority() => Classification::MinorityRefusal,
             _ if is_overdue && refusal.is_minority() => Classification::MinorityRefusal,
@@ -151,6 +190,21 @@ impl Refusal<'_> {
         self.chains
             .iter()
             .any(|chain| chain.facts.real_work > honest.real_work && !chain.has_recent_block(&honest.tip))
+    }
+
+    /// Returns whether at most half of the monitors have attested a tip that has no more work than the honest chain, and forks
+    /// from it at most k deep. An attestation names no deeper fork point, at which an affordable audit could start.
+    fn is_below_floor(&self) -> bool {
+        let is_beaten = |delivered: &DeliveredAttestation| {
+            let chain = self.plan.chains.find_chain(&delivered.attestation.claim.tip.compute_hash());
+            chain.is_some_and(|chain| {
+                chain.facts.tip.work <= self.honest.facts.real_work
+                    && self.honest.contains_block(&chain.read_stable_block())
+            })
+        };
+        let monitors = 0..self.record.monitors.len();
+        let beaten = monitors.filter(|monitor| self.record.list_ready_attestations(*monitor).any(is_beaten));
+        2 * beaten.count() <= self.record.monitors.len()
     }
 
     fn is_stale(&self) -> bool {

@@ -1,4 +1,4 @@
-//! Relayed claims in one simulated sync. A peer's own responder omits every claim, and this completes that reply.
+//! Relayed claims and attestations in one simulated sync. A node's own responder omits them all, and this completes that reply.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,16 +8,16 @@ use std::{
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use superblock_client_core::sync::Endpoint;
-use superblock_testkit::adversary::Action;
+use superblock_testkit::adversary::{Action, AttestationFault};
 use superblock_wire::{
-    Request, Response,
-    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, Tag, split_body},
+    Attestation, Marks, RelayedAttestations, Request, Response,
+    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, Subject, Tag, split_body},
     decode, encode,
     relay::{KeyPrefix, RelayRequest, RelayedClaims, shorten_key},
 };
 
 use super::{
-    DatagramService, DeliveredClaim, PeerContext, PeerRecord, SimulatedPeer, SyncSetup,
+    DatagramService, DeliveredAttestation, DeliveredClaim, PeerContext, PeerRecord, SimulatedPeer, SyncSetup,
     alteration::unpack_requests, random::derive_random,
 };
 
@@ -39,20 +39,54 @@ pub(super) struct Relays<'a> {
     requests: BTreeMap<Nonce, SentRequest>,
     /// Each relay with the peers that it does not wait for, because their last request timed out.
     silent_peers: BTreeSet<(Endpoint, usize)>,
+    pub attestations: Vec<DeliveredAttestation>,
 }
 
-/// Returns the request for relayed claims in `message`.
-pub(super) fn find_relay_request(message: &Request) -> Option<RelayRequest> {
+/// Returns the request for relayed claims or attestations in `message`.
+pub(super) fn find_relay_request(message: &Request) -> Option<(Subject, RelayRequest)> {
     unpack_requests(message).into_iter().find_map(|request| match request {
-        Request::Relay(request) => Some(request),
+        Request::Relay(request) => Some((Subject::Claim, request)),
+        Request::Attest(request) => Some((Subject::Attestation, request)),
         _ => None,
     })
 }
 
+/// The same for a `datagram`.
+pub(super) fn find_relay_datagram(datagram: &DatagramRequest) -> Option<(Subject, RelayRequest)> {
+    match datagram {
+        DatagramRequest::Relay { request, .. } => Some((Subject::Claim, request.clone())),
+        DatagramRequest::Attest { request, .. } => Some((Subject::Attestation, request.clone())),
+        _ => None,
+    }
+}
+
+fn create_omission(subject: Subject) -> Response {
+    match subject {
+        Subject::Claim => Response::RelayedClaims(RelayedClaims::default()),
+        Subject::Attestation => Response::Attestations(RelayedAttestations::default()),
+    }
+}
+
+/// Returns the body in which datagrams carry `response`.
+fn encode_body(response: &Response) -> Vec<u8> {
+    match response {
+        Response::RelayedClaims(reply) => encode(reply),
+        Response::Attestations(reply) => encode(reply),
+        _ => unreachable!("a relay sends claims or attestations"),
+    }
+}
+
 impl SyncSetup {
     pub(super) fn find_peer(&self, prefix: &KeyPrefix) -> Option<usize> {
-        (0..self.peers.len())
-            .find(|index| shorten_key(&self.peers[*index].get_key_pair(*index).public_key()) == *prefix)
+        (0..self.peers.len()).find(|index| self.has_key(*index, prefix))
+    }
+
+    fn find_monitor(&self, prefix: &KeyPrefix) -> Option<usize> {
+        (0..self.monitors.len()).find(|monitor| self.has_key(self.peers.len() + monitor, prefix))
+    }
+
+    fn has_key(&self, index: usize, prefix: &KeyPrefix) -> bool {
+        shorten_key(&self.get_key_pair(index).public_key()) == *prefix
     }
 }
 
@@ -83,6 +117,7 @@ impl<'a> Relays<'a> {
             random: derive_random(setup.seed, 0),
             requests: BTreeMap::new(),
             silent_peers: BTreeSet::new(),
+            attestations: Vec::new(),
         }
     }
 
@@ -105,7 +140,7 @@ impl<'a> Relays<'a> {
         now: Duration,
         nonce: Nonce,
     ) -> Option<(Duration, SignedClaim)> {
-        let machine = self.setup.peers[endpoint.peer].get_replica(endpoint.replica);
+        let machine = self.setup.get_machine(endpoint);
         let arrival_time = now + machine.round_trip / 4;
         if machine.datagrams != DatagramService::Answered || !machine.is_reachable(arrival_time) {
             return None;
@@ -117,14 +152,80 @@ impl<'a> Relays<'a> {
     }
 
     /// Returns the reply of `relay` to a `request` that it starts to serve at `now`, with its delay.
-    fn build_reply(
+    fn build_response(
+        &mut self,
+        relay: Endpoint,
+        now: Duration,
+        (subject, request): &(Subject, RelayRequest),
+    ) -> Option<(Duration, Response)> {
+        match subject {
+            Subject::Claim => self
+                .relay_claims(relay, now, request)
+                .map(|(delay, reply)| (delay, Response::RelayedClaims(reply))),
+            Subject::Attestation => self
+                .relay_attestations(relay, now, request)
+                .map(|(delay, reply)| (delay, Response::Attestations(reply))),
+        }
+    }
+
+    /// Returns what the monitor with `prefix` attests to `relay`, and raises `wait` to the time that this takes.
+    fn fetch_attestation(
+        &mut self,
+        relay: Endpoint,
+        now: Duration,
+        prefix: &KeyPrefix,
+        wait: &mut Duration,
+    ) -> Option<(usize, Attestation)> {
+        let (setup, nonce) = (self.setup, Nonce::default());
+        let index = setup.find_monitor(prefix).expect("the client asks only for listed monitors");
+        let peer = setup.peers.len() + index;
+        let mut fetch_claim = |time| {
+            self.fetch_claim(Endpoint { peer, replica: 0 }, time, nonce)
+                .filter(|(delay, _)| *delay <= RELAY_TIMEOUT)
+        };
+        let Some((delay, signed)) = fetch_claim(now) else {
+            // A relay probes the monitors, and does not wait for one that failed before the sync.
+            if fetch_claim(Duration::ZERO).is_some() && self.silent_peers.insert((relay, peer)) {
+                *wait = RELAY_TIMEOUT;
+            }
+            return None;
+        };
+        self.silent_peers.remove(&(relay, peer));
+        *wait = delay.max(*wait);
+        let (claim, details) = setup.verify_claim(peer, &signed, &nonce)?;
+        Some((peer, setup.monitors[index].build_attestation(index, claim, details)))
+    }
+
+    fn relay_attestations(
+        &mut self,
+        relay: Endpoint,
+        now: Duration,
+        request: &RelayRequest,
+    ) -> Option<(Duration, RelayedAttestations)> {
+        let (setup, fault) = (self.setup, self.setup.get_machine(relay).attestation_fault);
+        let (delay, mut wait) = (fault.get_delay()?, Duration::ZERO);
+        let reply = fault.build_reply(request, |position, nonce| {
+            let (monitor, mut attestation) =
+                self.fetch_attestation(relay, now, &request.peers[position.unwrap_or(0)], &mut wait)?;
+            // A client that accepted these would have no floor and no marks.
+            if matches!(fault, AttestationFault::Forge | AttestationFault::Replay) {
+                (attestation.claim.tip.header.work, attestation.claim.is_ready, attestation.marks) =
+                    (0, true, Marks::default());
+            }
+            let signer = setup.get_key_pair(if position.is_some() { monitor } else { relay.peer });
+            Some(attestation.sign(&setup.consensus.genesis().hash, signer, &nonce))
+        });
+        Some((delay + wait, reply))
+    }
+
+    fn relay_claims(
         &mut self,
         relay: Endpoint,
         now: Duration,
         request: &RelayRequest,
     ) -> Option<(Duration, RelayedClaims)> {
         let setup = self.setup;
-        let machine = setup.peers[relay.peer].get_replica(relay.replica);
+        let machine = setup.get_machine(relay);
         let (delay, mut wait) = (machine.relay_fault.get_delay()?, Duration::ZERO);
         let reply = machine.relay_fault.build_reply(request, |position, nonce| {
             let peer =
@@ -153,19 +254,23 @@ impl<'a> Relays<'a> {
         Some((delay + wait, reply))
     }
 
-    /// Returns the `actions` of `relay` for a datagram, with the claims in its reply.
+    /// Returns the `actions` of `relay` for a datagram, with what it relays in its reply.
     pub fn complete_datagrams(
         &mut self,
         relay: Endpoint,
         now: Duration,
-        request: &RelayRequest,
+        request: &(Subject, RelayRequest),
         actions: Vec<Action>,
     ) -> Vec<Action> {
         let complete_action = |action: Action| match action.get_message().and_then(DatagramReply::decode) {
-            Some(DatagramReply::Data { tag, chunk }) if chunk.bytes == encode(&RelayedClaims::default()) => {
-                let Some((delay, reply)) = self.build_reply(relay, now, request) else { return Vec::new() };
+            Some(DatagramReply::Data { tag, chunk })
+                if chunk.bytes == encode_body(&create_omission(request.0)) =>
+            {
+                let Some((delay, reply)) = self.build_response(relay, now, request) else {
+                    return Vec::new();
+                };
                 Action::schedule_datagrams(
-                    split_body(tag, &encode(&reply), 0, u32::MAX).map(|reply| (delay, reply.encode())),
+                    split_body(tag, &encode_body(&reply), 0, u32::MAX).map(|reply| (delay, reply.encode())),
                 )
             }
             _ => vec![action],
@@ -173,19 +278,19 @@ impl<'a> Relays<'a> {
         actions.into_iter().flat_map(complete_action).collect()
     }
 
-    /// Returns the `actions` of `relay` on a stream, with the claims in its reply.
+    /// Returns the `actions` of `relay` on a stream, with what it relays in its reply.
     pub fn complete_messages(
         &mut self,
         relay: Endpoint,
         now: Duration,
-        request: &RelayRequest,
+        request: &(Subject, RelayRequest),
         actions: Vec<Action>,
     ) -> Vec<Action> {
-        let omission = Action::Send(encode(&Response::RelayedClaims(RelayedClaims::default())));
+        let omission = Action::Send(encode(&create_omission(request.0)));
         let complete_action =
-            |action| match (action == omission).then(|| self.build_reply(relay, now, request)) {
+            |action| match (action == omission).then(|| self.build_response(relay, now, request)) {
                 Some(Some((delay, reply))) => {
-                    vec![Action::Delay(delay), Action::Send(encode(&Response::RelayedClaims(reply)))]
+                    vec![Action::Delay(delay), Action::Send(encode(&reply))]
                 }
                 Some(None) => vec![Action::StaySilent],
                 None => vec![action],
@@ -198,15 +303,49 @@ impl<'a> Relays<'a> {
         &mut self,
         records: &mut [PeerRecord],
         now: Duration,
-        request: &RelayRequest,
+        (subject, request): &(Subject, RelayRequest),
         chunk: Chunk,
     ) {
         let chunks = &mut self.requests.get_mut(&request.nonce).expect("the request was recorded").chunks;
         chunks.insert(chunk.offset, chunk.bytes);
         let body = Vec::from_iter(chunks.values().flatten().copied());
-        if let (true, Ok(reply)) = (body.len() == chunk.body_length as usize, decode(&body)) {
+        if body.len() != chunk.body_length as usize {
+            return;
+        }
+        if let (Subject::Claim, Ok(reply)) = (subject, decode(&body)) {
             chunks.clear();
             self.record_reply(records, now, request, &reply);
+        } else if let (Subject::Attestation, Ok(reply)) = (subject, decode(&body)) {
+            chunks.clear();
+            self.record_attestations(now, request, &reply);
+        }
+    }
+
+    /// Records the authentic attestations in a `reply` to `request` that has reached the client.
+    pub fn record_attestations(
+        &mut self,
+        now: Duration,
+        request: &RelayRequest,
+        reply: &RelayedAttestations,
+    ) {
+        let (setup, root) = (self.setup, reply.compute_root(&request.nonce));
+        for (position, signed) in reply.list_attestations() {
+            if let Some((monitor, root)) =
+                request.peers.get(position).and_then(|prefix| setup.find_monitor(prefix)).zip(root)
+                && let key_pair = setup.get_key_pair(setup.peers.len() + monitor)
+                && let Some(attestation) = signed.verify(
+                    &setup.consensus.genesis().hash,
+                    &key_pair.public_key(),
+                    &key_pair.signing_key(),
+                    &root,
+                )
+            {
+                self.attestations.push(DeliveredAttestation {
+                    time: now,
+                    monitor,
+                    attestation: attestation.clone(),
+                });
+            }
         }
     }
 

@@ -4,14 +4,20 @@ use std::{ops::Range, time::Duration};
 
 use rand::Rng;
 use superblock_chain::Consensus;
-use superblock_client_core::sync::{Candidate, Endpoint, StoredChain, SyncMachine, SyncOptions};
+use superblock_client_core::sync::{
+    Candidate, CandidateList, Endpoint, StoredChain, SyncMachine, SyncOptions,
+};
 use superblock_proof::Prover;
 use superblock_wire::{
-    Claim, ClaimDetails,
+    Claim, ClaimDetails, KeyPair,
     datagram::{Nonce, SignedClaim},
 };
 
-use super::{PeerContext, SimulatedPeer, SyncRecord, network::run_network};
+use super::{
+    PeerContext, SimulatedMonitor, SimulatedPeer, SyncRecord,
+    network::run_network,
+    peer::{PEER_LIMIT, get_key_pair},
+};
 
 /// Which of the datagrams that reach the client's network are passed on to the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +47,10 @@ pub struct SyncSetup {
     pub consensus: Consensus,
     /// The list, in the order of the draw.
     pub peers: Vec<SimulatedPeer>,
+    /// The list's monitors; none by default.
+    pub monitors: Vec<SimulatedMonitor>,
+    /// The nodes that are listed only as entries; none by default.
+    pub entries: Vec<SimulatedPeer>,
     /// The client's settings.
     pub options: SyncOptions,
     /// Whether the client plans and retries at random, so that only its verifier prevents a wrong tip.
@@ -75,6 +85,8 @@ impl SyncSetup {
         Self {
             consensus: honest.view().consensus().clone(),
             peers,
+            monitors: Vec::new(),
+            entries: Vec::new(),
             options: SyncOptions::default(),
             uses_random_policy: false,
             stored: None,
@@ -102,9 +114,10 @@ impl SyncSetup {
         self.with_supporter_count(Some(SyncOptions::MINIMUM_SUPPORTER_COUNT))
     }
 
-    /// Returns `None` for the default.
+    /// Returns `None` for the default, and for a list with monitors, which has no quorum.
     pub(super) fn get_supporter_count(&self) -> Option<usize> {
-        Some(self.options.supporter_count).filter(|count| *count != SyncOptions::default().supporter_count)
+        Some(self.options.supporter_count)
+            .filter(|count| *count != SyncOptions::default().supporter_count && self.monitors.is_empty())
     }
 
     /// Runs the sync to its outcome.
@@ -131,11 +144,44 @@ impl SyncSetup {
             ..self.options.clone()
         };
         let stored = self.stored.as_ref().filter(|_| is_returning).cloned();
-        create(self.consensus.clone(), options, candidates, stored, unix_time, random.random())
+        let mut others = (self.peers.len()..self.count_nodes()).map(|index| self.build_candidate(index));
+        let monitors = others.by_ref().take(self.monitors.len()).collect();
+        let list = CandidateList { peers: candidates, monitors, entries: others.collect(), version: None };
+        create(self.consensus.clone(), options, list, stored, unix_time, random.random())
     }
 
     pub(super) fn list_candidates(&self) -> Vec<Candidate> {
-        self.peers.iter().enumerate().map(|(index, peer)| peer.build_candidate(index)).collect()
+        (0..self.peers.len()).map(|index| self.build_candidate(index)).collect()
+    }
+
+    fn build_candidate(&self, index: usize) -> Candidate {
+        self.get_node(index).build_candidate(self.get_key_index(index))
+    }
+
+    pub(super) fn count_nodes(&self) -> usize {
+        self.peers.len() + self.monitors.len() + self.entries.len()
+    }
+
+    /// Like that of an [`Endpoint`], `index` counts the peers, then the monitors, and then the entries.
+    pub(super) fn get_node(&self, index: usize) -> &SimulatedPeer {
+        let Some(index) = index.checked_sub(self.peers.len()) else { return &self.peers[index] };
+        self.monitors
+            .get(index)
+            .map_or_else(|| &self.entries[index - self.monitors.len()], |monitor| &monitor.node)
+    }
+
+    pub(super) fn get_machine(&self, endpoint: Endpoint) -> &SimulatedPeer {
+        self.get_node(endpoint.peer).get_replica(endpoint.replica)
+    }
+
+    pub(super) fn get_key_index(&self, index: usize) -> usize {
+        self.peers
+            .get(index)
+            .map_or_else(|| PEER_LIMIT + index - self.peers.len(), |peer| peer.key_index.unwrap_or(index))
+    }
+
+    pub(super) fn get_key_pair(&self, index: usize) -> &'static KeyPair {
+        get_key_pair(self.get_key_index(index))
     }
 
     pub(super) fn build_context(
@@ -145,15 +191,14 @@ impl SyncSetup {
         index: usize,
         seed: u64,
     ) -> PeerContext {
-        let peer = &self.peers[endpoint.peer];
-        let restart_count = peer.get_replica(endpoint.replica).count_restarts(now);
+        let restart_count = self.get_machine(endpoint).count_restarts(now);
         PeerContext {
             now,
             index,
             query_round_index: 0,
             restart_count,
             seed,
-            key_pair: peer.get_key_pair(endpoint.peer),
+            key_pair: self.get_key_pair(endpoint.peer),
         }
     }
 
@@ -163,7 +208,7 @@ impl SyncSetup {
         signed: &SignedClaim,
         nonce: &Nonce,
     ) -> Option<(Claim, ClaimDetails)> {
-        let key_pair = self.peers[peer].get_key_pair(peer);
+        let key_pair = self.get_key_pair(peer);
         signed.verify(&self.consensus.genesis().hash, &key_pair.public_key(), &key_pair.signing_key(), nonce)
     }
 

@@ -9,7 +9,9 @@ use superblock_wire::{
     noise::{HANDSHAKE_OVERHEAD, MESSAGE_OVERHEAD},
 };
 
-use super::{FOREVER, PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetup};
+use super::{
+    FOREVER, PeerContext, PeerRecord, Responder, SimulatedPeer, SyncSetup, alteration::is_unknown_tip,
+};
 
 /// The payload of one full TCP segment.
 pub(super) const PACKET_BYTES: usize = 1400;
@@ -175,7 +177,7 @@ impl<'a> Stream<'a> {
         let now = self.peer.draw_service_time(arrival_time, loss.random);
         self.script_time = self.script_time.max(now + one_way);
         let actions = complete_actions(now, (self.responder)(PeerContext { now, ..self.context }, request));
-        let is_whole_answer = !actions.iter().any(|action| action.is_final() || action.is_unknown_tip());
+        let is_whole_answer = !actions.iter().any(Action::is_final) && !is_unknown_tip(request, &actions);
         let last_index = actions.iter().rposition(|action| action.get_message().is_some());
         for (index, action) in actions.into_iter().enumerate() {
             if !self.has_ended {

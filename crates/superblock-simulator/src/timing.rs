@@ -126,6 +126,7 @@ impl Timing {
         });
         let peer = peer.delay_messages(move |message, index| match message {
             Request::Batch { tip: None, .. } => self.claim_delay,
+            Request::Attest(_) => Duration::ZERO,
             _ => self.round_delay * u32::from(index >= self.prompt_count),
         });
         peer.alter_datagrams(move |context, request, mut actions| {

@@ -8,7 +8,7 @@ use superblock_client_core::sync::SyncOptions;
 use superblock_proof::Prover;
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, DatagramFault, Strategy, build_suppression_filter},
-    chains::{build_branch, build_history_options, build_prover},
+    chains::{build_branch, build_false_claim, build_history_options, build_prover},
     generator::{HashRateSchedule, HistoryOptions, HistoryPlan},
 };
 
@@ -83,6 +83,10 @@ pub struct Trial {
     pub uses_random_policy: bool,
     /// The `supporter_count` of the clients; `None` is the default.
     pub supporter_count: Option<usize>,
+    /// Whether half of its syncs have monitors; false by default.
+    pub has_monitors: bool,
+    /// A false claim of a thousand times the honest work, for compromised monitors.
+    pub(super) huge_claim: Arc<Prover>,
     /// All of the chains above.
     pub chains: Arc<KnownChains>,
 }
@@ -181,6 +185,8 @@ impl Trial {
             adversaries,
             uses_random_policy: false,
             supporter_count: None,
+            has_monitors: false,
+            huge_claim: build_false_claim(&prover, block_count - 1, 1000.0),
             chains,
         }
     }

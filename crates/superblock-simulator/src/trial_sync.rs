@@ -64,7 +64,7 @@ fn build_machine(chain: &MeasuredChain, is_ready: bool) -> (SimulatedPeer, Machi
 }
 
 impl Trial {
-    fn draw_current_chain(&self, random: &mut impl Rng) -> &MeasuredChain {
+    pub(super) fn draw_current_chain(&self, random: &mut impl Rng) -> &MeasuredChain {
         let variant = &self.honest_variants[random.random_range(0..self.honest_variants.len())];
         if random.random_bool(0.25) { variant } else { &self.honest }
     }
@@ -216,7 +216,9 @@ impl Trial {
         if setup.options.transport == Transport::Proxy {
             setup.options.deadline = PROXY_DEADLINE;
         }
-        SyncPlan { setup, roles, chains: self.chains.clone() }
+        let mut plan = SyncPlan { setup, roles, chains: self.chains.clone() };
+        self.draw_monitors(&mut plan);
+        plan
     }
 }
 

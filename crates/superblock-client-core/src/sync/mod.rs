@@ -300,6 +300,11 @@ impl SyncMachine {
     /// Returns whether the draw is due.
     fn prepare_draw(&mut self) -> bool {
         let Some(client) = &mut self.monitor_client else { return true };
+        #[cfg(feature = "random-policy")]
+        if self.random_policy.as_mut().is_some_and(random_policy::RandomPolicy::draw_mistake) {
+            client.is_draw_pending = false;
+            return true;
+        }
         match client.prepare_draw(&mut self.state) {
             Ok(Preparation::Draw) => return true,
             Ok(Preparation::NewerList(version, sources)) => {
@@ -348,6 +353,7 @@ impl SyncMachine {
     fn run_policy(&mut self, has_news: bool) -> Option<Result<VerifiedChain, UndecidedReason>> {
         #[cfg(feature = "random-policy")]
         if let Some(policy) = &mut self.random_policy {
+            self.plan.needs_attestations = self.monitor_client.is_some() && policy.draw_mistake();
             return policy.run_step(&mut self.state, &mut self.wake_time);
         }
         if has_news {

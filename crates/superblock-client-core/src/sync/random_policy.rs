@@ -17,7 +17,7 @@ use crate::requests::{Carrier, Part};
 
 impl SyncMachine {
     /// Like [`Self::new`], but requests are added, omitted, delayed, repeated and cancelled at random, and the
-    /// lightest tip that the verifier permits is adopted at once.
+    /// lightest tip that the verifier permits is adopted at once. The draw and the marks also have random times.
     pub fn new_with_random_policy(
         consensus: Consensus,
         options: SyncOptions,
@@ -50,7 +50,7 @@ pub(super) struct RandomPolicy {
 }
 
 impl RandomPolicy {
-    fn draw_mistake(&mut self) -> bool {
+    pub(super) fn draw_mistake(&mut self) -> bool {
         self.random.random_bool(self.mistake_probability)
     }
 
@@ -104,6 +104,9 @@ impl RandomPolicy {
     fn add_needless_requests(&mut self, state: &mut SyncState, tips: &[TipIndex]) {
         if self.draw_mistake() {
             state.verifier.draw_peer();
+        }
+        if state.evidence().has_monitors() && self.draw_mistake() {
+            state.verifier.exclude_marked_peers();
         }
         let machines = state.evidence().list_drawn_peers().flat_map(|(peer, _)| state.list_machines(peer));
         let Some(endpoint): Option<Endpoint> = machines.choose(&mut self.random) else { return };

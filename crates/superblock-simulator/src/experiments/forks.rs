@@ -32,6 +32,8 @@ pub struct ForksOptions {
     pub uses_random_policy: bool,
     /// The `supporter_count` of the clients; `None` is the default.
     pub supporter_count: Option<usize>,
+    /// Whether half of the lists have monitors.
+    pub has_monitors: bool,
 }
 
 /// Counts over a set of forks.
@@ -53,6 +55,8 @@ pub struct SyncTally {
     /// The syncs, by how they ended.
     #[serde(rename = "judgement_counts")]
     pub classification_counts: BTreeMap<Classification, u64>,
+    /// Those whose list has monitors, by how they ended.
+    pub monitored_counts: BTreeMap<Classification, u64>,
     /// The syncs in which no asked honest machine was ready and timely.
     pub eclipsed_count: u64,
     /// The syncs whose draw skipped a remembered peer.
@@ -115,6 +119,9 @@ impl SyncTally {
     fn add_tally(&mut self, other: &Self) {
         for (classification, count) in &other.classification_counts {
             *self.classification_counts.entry(*classification).or_default() += count;
+        }
+        for (classification, count) in &other.monitored_counts {
+            *self.monitored_counts.entry(*classification).or_default() += count;
         }
         self.eclipsed_count += other.eclipsed_count;
         self.skipping_count += other.skipping_count;
@@ -211,6 +218,9 @@ impl ForksReport {
         let classification = record.map_or(Classification::Panic, |record| sync.classify_sync(record));
         let mut tally =
             SyncTally { classification_counts: [(classification, 1)].into(), ..SyncTally::default() };
+        if !sync.setup.monitors.is_empty() {
+            tally.monitored_counts = tally.classification_counts.clone();
+        }
         let mut kind = classification.to_string();
         if let Some(record) = record {
             tally.eclipsed_count = sync.is_eclipsed(record).into();
@@ -237,7 +247,8 @@ impl ForksReport {
             classification,
             Classification::NeedlessRefusal | Classification::OverruledClaim | Classification::LaggingReplica
         ) {
-            debug!(trial = finding.trial, sync = finding.sync, kind, "notable sync");
+            let monitor_count = sync.setup.monitors.len();
+            debug!(trial = finding.trial, sync = finding.sync, kind, monitor_count, "notable sync");
         }
         if tally.blamed_honest_count > 0 {
             self.add_findings("blamed_honest_peer".to_owned(), [finding.clone()]);
@@ -257,6 +268,7 @@ fn run_trial(options: &ForksOptions, trial_index: u64) -> ForksReport {
     let trial = Trial {
         uses_random_policy: options.uses_random_policy,
         supporter_count: options.supporter_count,
+        has_monitors: options.has_monitors,
         ..trial
     };
     let mut report = ForksReport::default();

@@ -14,11 +14,13 @@ use super::{
 };
 use crate::Classification;
 
-const REFUSALS: [Classification; 9] = [
+const REFUSALS: [Classification; 11] = [
     Classification::ContestedRefusal,
     Classification::EclipsedRefusal,
     Classification::UnservedClaimRefusal,
     Classification::MinorityRefusal,
+    Classification::UnattestedRefusal,
+    Classification::FloorRefusal,
     Classification::StaleRefusal,
     Classification::SlowPeerRefusal,
     Classification::SaturatedLinkRefusal,
@@ -32,13 +34,14 @@ fn sum_tallies<'a>(tallies: impl IntoIterator<Item = &'a ForkTally>) -> ForkTall
     total
 }
 
-fn format_sync_row(name: String, tally: &SyncTally) -> [String; 15] {
+fn format_sync_row(name: String, tally: &SyncTally) -> [String; 16] {
     let format_count = |classification| tally.get_count(classification).to_string();
     [
         name,
         tally.classification_counts.values().sum::<u64>().to_string(),
         format_count(Classification::WrongTip),
         format_count(Classification::UnsupportedTip),
+        format_count(Classification::UnattestedTip),
         format_count(Classification::EarlyOverruling),
         format_count(Classification::UnsupportedSkip),
         tally.blamed_honest_count.to_string(),
@@ -109,6 +112,7 @@ impl fmt::Display for ForksReport {
             "syncs",
             "wrong tips",
             "unsupported tips",
+            "unattested tips",
             "early overrulings",
             "unsupported skips",
             "honest peers blamed",
@@ -143,6 +147,8 @@ impl fmt::Display for ForksReport {
                     "eclipsed",
                     "unserved claim",
                     "minority",
+                    "unattested",
+                    "floor",
                     "stale",
                     "slow peer",
                     "saturated link",
@@ -173,6 +179,9 @@ impl fmt::Display for ForksReport {
             "Forks: {} on {} independent histories.",
             self.fork_count, self.forked_history_count
         )?;
+        let monitored =
+            total.monitored_counts.iter().map(|(classification, count)| format!("{count} {classification}"));
+        writeln!(formatter, "Syncs with monitors: [{}].", Vec::from_iter(monitored).join(", "))?;
         writeln!(formatter, "Syncs without a ready and timely honest peer: {}.", total.eclipsed_count)?;
         writeln!(formatter, "Syncs that skipped a remembered peer: {}.", total.skipping_count)?;
         writeln!(formatter, "Heavier forks adopted more than k blocks deep: {}.", total.deep_adoption_count)?;

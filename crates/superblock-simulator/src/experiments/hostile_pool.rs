@@ -53,7 +53,7 @@ impl HostilePeer {
 pub(super) struct HostilePool {
     pub seed: u64,
     supporter_count: Option<usize>,
-    honest: Arc<Prover>,
+    pub honest: Arc<Prover>,
     stored: StoredChain,
     peers: Vec<HostilePeer>,
     chains: Arc<KnownChains>,

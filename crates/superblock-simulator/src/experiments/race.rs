@@ -1,4 +1,5 @@
-//! Syncs at random times against a miner that forks continuously, for each k and close-race ratio.
+//! Syncs at random times against a miner that forks continuously, for each k and close-race ratio. The list has
+//! monitors on the honest branch. The miner shows its fork only to the client, and they have not marked its peer yet.
 
 use std::{fmt, sync::Arc};
 
@@ -122,7 +123,10 @@ impl Race {
         match self.goal {
             Goal::DeepAdoption => is_deep && !is_close && hostile_count > honest_count,
             Goal::CloseRace => is_deep && is_close,
-            Goal::SilentFork => is_deep && (is_close || hostile_count > honest_count),
+            // The honest tip is adopted while it is a recent ancestor of the fork.
+            Goal::SilentFork => {
+                (is_deep && is_close) || (hostile_count > honest_count && (is_deep || honest_count > 0))
+            }
         }
     }
 
@@ -135,18 +139,13 @@ impl Race {
             Goal::SilentFork if fork.tip().work > honest.tip().work => build_withholding_peer(&fork),
             _ => SimulatedPeer::from_prover(&fork),
         };
-        let mut peers = vec![SimulatedPeer::from_prover(&honest); 20];
+        let mut peers = vec![SimulatedPeer::from_prover(&honest); 24];
         peers[random.random_range(0..8)] = hostile_peer;
         let setup = SyncSetup {
-            options: SyncOptions {
-                close_race_ratio: self.close_race_ratio,
-                supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT,
-                ..SyncOptions::default()
-            },
+            options: SyncOptions { close_race_ratio: self.close_race_ratio, ..SyncOptions::default() },
             stored: Some(build_stored_chain(stored)),
-
             seed: random.random(),
-            ..SyncSetup::new(&honest, peers)
+            ..SyncSetup::new(&honest, peers).with_monitors(&honest)
         };
         match (self.goal, setup.run_sync().outcome.result) {
             (Goal::DeepAdoption, Ok(adopted)) => {

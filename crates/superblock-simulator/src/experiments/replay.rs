@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use strum::VariantArray;
 use superblock_chain::BlockReference;
 use superblock_testkit::chains::build_history;
+use superblock_wire::Claim;
 use tracing::subscriber::{NoSubscriber, with_default};
 
 use super::{
@@ -15,7 +16,7 @@ use super::{
     many_forks::ForkMix,
     partition::{Partition, list_partition_cases},
 };
-use crate::{PeerRole, SyncPlan, SyncRecord, Trial, plan::RETRY_INTERVAL};
+use crate::{PeerRole, SimulatedMonitor, SyncPlan, SyncRecord, Trial, plan::RETRY_INTERVAL};
 
 /// An experiment whose syncs can be repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -38,6 +39,8 @@ pub struct ReplayOptions {
     pub seed: u64,
     /// The `supporter_count` of the clients; `None` is the default.
     pub supporter_count: Option<usize>,
+    /// Whether lists have monitors, for `forks`, `random-policy` and `denial`.
+    pub has_monitors: bool,
     /// The deepest fork, for `forks`.
     pub maximum_depth: u64,
     /// The chain's length, for `many-forks` and `partition`.
@@ -54,13 +57,15 @@ fn select_row<T: Copy>(rows: &[T], index: u64) -> anyhow::Result<T> {
 }
 
 fn build_plan(options: ReplayOptions) -> anyhow::Result<SyncPlan> {
-    let ReplayOptions { seed, supporter_count, block_count, trial_index, sync_index, .. } = options;
+    let ReplayOptions { seed, supporter_count, has_monitors, block_count, trial_index, sync_index, .. } =
+        options;
     Ok(match options.experiment {
         ReplayedExperiment::Forks | ReplayedExperiment::RandomPolicy => {
             let uses_random_policy = options.experiment == ReplayedExperiment::RandomPolicy;
             let trial = Trial {
                 uses_random_policy,
                 supporter_count,
+                has_monitors,
                 ..Trial::build(seed, trial_index, options.maximum_depth)
             };
             trial.run_syncs(sync_index).next().expect("a trial's syncs are endless").0
@@ -72,7 +77,7 @@ fn build_plan(options: ReplayOptions) -> anyhow::Result<SyncPlan> {
         ReplayedExperiment::Denial => {
             let attack = select_row(&list_attacks(), trial_index)?;
             let pool = HostilePool::build(seed, supporter_count, SHORT_BLOCK_COUNT);
-            let mut syncs = run_phone(&pool, attack, sync_index / SYNCS_PER_PHONE as u64);
+            let mut syncs = run_phone(&pool, attack, has_monitors, sync_index / SYNCS_PER_PHONE as u64);
             syncs.nth(sync_index as usize % SYNCS_PER_PHONE).expect("a phone has SYNCS_PER_PHONE syncs").0
         }
         ReplayedExperiment::ManyForks => {
@@ -109,8 +114,8 @@ fn describe_peer(text: &mut String, plan: &SyncPlan, record: &SyncRecord, index:
     };
     writeln!(
         text,
-        "peer {index}: {name}, remembered {}, signing key known {}, relay fault {}",
-        peer.is_remembered, peer.is_signing_key_known, peer.relay_fault
+        "peer {index}: {name}, remembered {}, signing key known {}, relay fault {}, attestation fault {}",
+        peer.is_remembered, peer.is_signing_key_known, peer.relay_fault, peer.attestation_fault
     )?;
     for replica in 0..=peer.replicas.len() {
         let route = peer.get_replica(replica);
@@ -160,6 +165,26 @@ fn describe_peer(text: &mut String, plan: &SyncPlan, record: &SyncRecord, index:
     Ok(())
 }
 
+fn describe_monitor(text: &mut String, plan: &SyncPlan, record: &SyncRecord, index: usize) -> fmt::Result {
+    let SimulatedMonitor { faulty_keys, down_keys, is_compromised, .. } = &plan.setup.monitors[index];
+    writeln!(
+        text,
+        "monitor {index}: compromised {is_compromised}, faulty keys {faulty_keys:?}, down keys {down_keys:?}"
+    )?;
+    for delivered in record.attestations.iter().filter(|delivered| delivered.monitor == index) {
+        let Claim { tip, is_ready, .. } = delivered.attestation.claim;
+        let tip =
+            BlockReference { hash: tip.compute_hash(), height: tip.header.height, work: tip.header.work };
+        writeln!(
+            text,
+            "  attestation at {:.3?}, ready {is_ready}: {}",
+            delivered.time,
+            describe_tip(plan, tip)
+        )?;
+    }
+    Ok(())
+}
+
 /// Repeats one sync and describes its peers and its outcome. Only that sync is traced, and not the earlier
 /// ones of its phone.
 pub fn describe_sync(options: ReplayOptions) -> anyhow::Result<String> {
@@ -193,6 +218,7 @@ pub fn describe_sync(options: ReplayOptions) -> anyhow::Result<String> {
         setup.peers.len(),
         plan.count_skipped_peers(&record)
     )?;
+    (0..setup.monitors.len()).try_for_each(|index| describe_monitor(&mut text, &plan, &record, index))?;
     plan.list_awaited_peers(&record)
         .into_iter()
         .try_for_each(|index| describe_peer(&mut text, &plan, &record, index))?;

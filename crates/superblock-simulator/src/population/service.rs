@@ -167,7 +167,7 @@ impl Population<'_> {
                 let connection = self.find_connection(phone, id)?;
                 let request = decode(&connection.messages[index]).expect("the client encodes valid requests");
                 let mut actions = connection.responder.as_mut()?.0(context, &request);
-                if let Some(request) = find_relay_request(&request) {
+                if let Some((_, request)) = find_relay_request(&request) {
                     self.defer_relayed_claims(node, phone, Route::Stream(id), &request, &mut actions);
                 }
                 Some((phone, Some(id), actions))

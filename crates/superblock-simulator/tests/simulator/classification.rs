@@ -6,8 +6,8 @@ use superblock_chain::{ChainView, MemoryChain};
 use superblock_client_core::sync::{PeerOutcome, UndecidedReason};
 use superblock_proof::Prover;
 use superblock_simulator::{
-    Classification, HonestFault, HonestFaultKind, MachinePlan, Oracle, PeerRecord, PeerRole, SimulatedPeer,
-    SyncPlan, SyncSetup, Trial,
+    Classification, HonestFault, HonestFaultKind, MachinePlan, Oracle, PeerRecord, PeerRole,
+    SimulatedMonitor, SimulatedPeer, SyncPlan, SyncSetup, Trial,
 };
 use superblock_testkit::{
     adversary::Strategy,
@@ -251,4 +251,70 @@ fn the_default_classifier_rejects_what_a_quorum_adopts() {
         assert_eq!(plan.classify_sync(&record), expected);
         assert!(!plan.classify_sync(&plan.setup.run_sync()).is_violation());
     }
+}
+
+/// Returns a sync of `trial` with 3 monitors, whose first peer is honest and dead. Peers of a lighter fork follow.
+fn plant_dead_peer(trial: &Trial, fork_count: usize) -> SyncPlan {
+    let crash = HonestFault { kind: HonestFaultKind::Crash, start: Duration::ZERO, duration: Duration::ZERO };
+    let mut sync = plant_lighter_tip(trial, Some(crash), fork_count, 0);
+    sync.setup.peers[0] = SimulatedPeer::new_silent();
+    sync.setup = sync.setup.with_monitors(&trial.honest.prover);
+    sync
+}
+
+#[test]
+fn the_classifier_finds_a_planted_lighter_tip_under_the_third_promise() {
+    let trial = build_fork_trial();
+    let (fork_tip, fork_peer) =
+        (trial.adversaries[0].facts[0].tip, plant_dead_peer(&trial, 1).setup.peers.remove(1));
+    let correct = SimulatedMonitor::from_prover(&trial.honest.prover);
+    let (dead, misled) =
+        (SimulatedMonitor::new(SimulatedPeer::new_silent()), SimulatedMonitor::new(fork_peer));
+    let unready = SimulatedMonitor::new(SimulatedPeer::from_syncing_prover(&trial.stored_chains[0].prover));
+    let compromised = SimulatedMonitor { is_compromised: true, ..misled.clone() };
+    for (monitors, expected) in [
+        ([&correct, &correct, &correct], Classification::UnattestedTip),
+        ([&compromised, &correct, &correct], Classification::UnattestedTip),
+        ([&compromised, &unready, &correct], Classification::UnattestedTip),
+        ([&compromised, &dead, &dead], Classification::UnattestedTip),
+        ([&misled, &correct, &correct], Classification::UnopposedTip),
+        ([&compromised, &compromised, &correct], Classification::UnopposedTip),
+    ] {
+        let mut sync = plant_dead_peer(&trial, 7);
+        sync.setup.monitors = monitors.map(Clone::clone).into();
+        let mut record = sync.setup.run_sync();
+        assert!(!sync.classify_sync(&record).is_violation());
+        (record.outcome.is_attested, record.outcome.peers) = (true, Vec::new());
+        assert_eq!(sync.classify_adoption(&record, fork_tip), expected);
+    }
+}
+
+#[test]
+fn the_classifier_excuses_an_unasked_peer_only_for_the_marks_of_a_majority() {
+    let trial = build_fork_trial();
+    let mut sync = plant_lighter_tip(&trial, None, 23, 0);
+    let fork_monitor = SimulatedMonitor::new(sync.setup.peers[1].clone());
+    sync.setup.monitors =
+        vec![SimulatedMonitor { down_keys: vec![0], is_compromised: true, ..fork_monitor }; 3];
+    let mut record = sync.setup.run_sync();
+    assert_eq!((record.count_asked_peers(), sync.classify_sync(&record)), (9, Classification::UnopposedTip));
+    record.attestations.retain(|delivered| delivered.monitor == 0);
+    assert_eq!(sync.classify_sync(&record), Classification::WrongTip);
+}
+
+#[test]
+fn a_refusal_for_the_monitors_needs_its_cause() {
+    let trial = build_fork_trial();
+    let mut sync = plant_dead_peer(&trial, 7);
+    sync.setup.peers[1] = SimulatedPeer::from_prover(&trial.honest.prover);
+    sync.roles[1] = PeerRole::new_honest(trial.honest.facts.tip);
+    let reasons =
+        [UndecidedReason::Unattested, UndecidedReason::BelowAttestedWork { work: 0, attested_work: 1 }];
+    let classify_refusals = |sync: &SyncPlan| {
+        let record = sync.setup.run_sync();
+        reasons.each_ref().map(|reason| sync.classify_refusal(&record, reason))
+    };
+    assert_eq!(classify_refusals(&sync), [Classification::NeedlessRefusal; 2]);
+    sync.setup.monitors[..2].fill(SimulatedMonitor::new(SimulatedPeer::new_silent()));
+    assert_eq!(classify_refusals(&sync), [Classification::UnattestedRefusal, Classification::FloorRefusal]);
 }

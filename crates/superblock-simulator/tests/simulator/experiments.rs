@@ -45,6 +45,7 @@ fn check_random_syncs(supporter_count: Option<usize>, minimum_honest_count: u64)
         maximum_depth: 5000,
         uses_random_policy: false,
         supporter_count,
+        has_monitors: false,
     };
     let report = run_forks(&options, &ProgressBar::hidden());
     let total = report.sum_syncs();
@@ -68,6 +69,7 @@ fn assert_classification(trial_index: u64, sync_index: u64, expected: Classifica
             seed: 1,
             maximum_depth: 5000,
             supporter_count,
+            has_monitors: false,
             block_count: 0,
             trial_index,
             sync_index,
@@ -75,6 +77,37 @@ fn assert_classification(trial_index: u64, sync_index: u64, expected: Classifica
         let description = describe_sync(options).unwrap();
         assert!(description.starts_with(&format!("judgement: {expected}")), "{description}");
     }
+}
+
+#[test]
+fn random_syncs_with_monitors_break_no_promise() {
+    for (uses_random_policy, trial_count, minimum_honest_count) in [(false, 190, 500), (true, 95, 100)] {
+        let options = ForksOptions {
+            seed: 2,
+            trial_count,
+            syncs_per_trial: 10,
+            maximum_depth: 500,
+            uses_random_policy,
+            supporter_count: None,
+            has_monitors: true,
+        };
+        let report = run_forks(&options, &ProgressBar::hidden());
+        let counts = report.sum_syncs().monitored_counts;
+        assert_eq!(report.count_violations(), 0, "{report}");
+        assert!(counts[&Classification::HonestTip] > minimum_honest_count, "{report}");
+        assert!(
+            counts[&Classification::UnattestedRefusal] > 0 && counts[&Classification::FloorRefusal] > 0,
+            "{report}"
+        );
+        assert!(uses_random_policy || counts.get(&Classification::NeedlessRefusal) <= Some(&5), "{report}");
+    }
+}
+
+#[test]
+fn seven_hostile_peers_of_24_meet_the_targets_with_monitors() {
+    let report = run_denial(1, None, true, 8, &ProgressBar::hidden());
+    assert!(!report.rows.iter().any(DenialRow::is_violation), "{report}");
+    assert!(report.rows.iter().all(|row| row.later_seconds.sync_count >= 64), "{report}");
 }
 
 #[test]
@@ -97,6 +130,7 @@ fn a_random_policy_adopts_tips_and_no_wrong_one() {
             maximum_depth: 500,
             uses_random_policy: true,
             supporter_count,
+            has_monitors: false,
         };
         let report = run_forks(&options, &ProgressBar::hidden());
         assert_eq!(report.count_violations(), 0, "{report}");
@@ -114,6 +148,7 @@ fn a_report_depends_on_the_seed_and_not_on_the_threads() {
             maximum_depth: 500,
             uses_random_policy: false,
             supporter_count: None,
+            has_monitors: false,
         };
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
         pool.install(|| run_forks(&options, &ProgressBar::hidden()))
@@ -165,7 +200,7 @@ fn hostile_peers_delay_no_sync_beyond_the_limit_of_its_link() {
 
 #[test]
 fn with_a_quorum_seven_hostile_peers_of_twenty_only_delay_a_phones_first_syncs() {
-    let report = run_denial(1, QUORUM, 4, &ProgressBar::hidden());
+    let report = run_denial(1, QUORUM, false, 4, &ProgressBar::hidden());
     for DenialRow { attack, first_seconds: first, later_seconds: later, .. } in &report.rows {
         // A real close race takes 48 samples of each side in every sync.
         let later_limit = if attack == "close-race" { 2.0 } else { 1.0 };
@@ -233,7 +268,7 @@ fn honest_proofs_stay_small_under_suppression_and_hash_rate_steps() {
 
 #[test]
 fn seven_hostile_peers_of_twenty_cause_no_wrong_tip_or_needless_refusal_by_default() {
-    let report = run_denial(1, None, 4, &ProgressBar::hidden());
+    let report = run_denial(1, None, false, 4, &ProgressBar::hidden());
     assert!(!report.rows.iter().any(DenialRow::is_violation), "{report}");
 }
 

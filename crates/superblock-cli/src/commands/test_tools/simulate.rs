@@ -58,6 +58,9 @@ pub struct Arguments {
     /// The clients' --supporter-count in forks, random-policy, delay, denial, many-forks and their replays [default: never].
     #[arg(long, global = true, value_name = "N", value_parser = RangedU64ValueParser::<usize>::new().range(12..=COUNT_LIMIT))]
     supporter_count: Option<usize>,
+    /// List no monitors in forks, random-policy, denial and their replays. --supporter-count implies it.
+    #[arg(long, global = true)]
+    no_monitors: bool,
     /// The number of worker threads [default: one per core].
     #[arg(long = "threads", global = true, value_name = "N", value_parser = value_parser!(u16).range(1..=1024))]
     thread_count: Option<u16>,
@@ -89,6 +92,7 @@ impl TrialArguments {
         self,
         seed: u64,
         supporter_count: Option<usize>,
+        has_monitors: bool,
         uses_random_policy: bool,
         progress: &ProgressBar,
     ) -> ForksReport {
@@ -100,6 +104,7 @@ impl TrialArguments {
             maximum_depth,
             uses_random_policy,
             supporter_count,
+            has_monitors,
         };
         run_forks(&options, start_progress(progress, trial_count))
     }
@@ -139,7 +144,7 @@ enum Experiment {
         #[command(flatten)]
         length: LengthArguments,
     },
-    /// Sync phones 16 times each with 13 honest and 7 hostile peers, under every strategy and timing.
+    /// Sync phones 16 times each with 7 hostile peers of 24, or of 20 without monitors, under every strategy and timing.
     Denial {
         /// The number of phones in each row.
         #[arg(long = "phones", value_name = "N", default_value_t = 200, value_parser = create_count_parser())]
@@ -276,18 +281,19 @@ fn run_experiment(
     experiment: Experiment,
     seed: u64,
     supporter_count: Option<usize>,
+    has_monitors: bool,
     progress: &ProgressBar,
     output: Output,
 ) -> anyhow::Result<bool> {
     match experiment {
         Experiment::Forks { trials, plot } => {
-            let report = trials.run_trials(seed, supporter_count, false, progress);
+            let report = trials.run_trials(seed, supporter_count, has_monitors, false, progress);
             print_report(&report, progress, output)?;
             write_plot(plot.as_deref(), || report.draw_plot())?;
             Ok(report.count_violations() > 0)
         }
         Experiment::RandomPolicy(trials) => {
-            let report = trials.run_trials(seed, supporter_count, true, progress);
+            let report = trials.run_trials(seed, supporter_count, has_monitors, true, progress);
             print_report(&report, progress, output)?;
             Ok(report.count_violations() > 0)
         }
@@ -296,6 +302,7 @@ fn run_experiment(
                 experiment,
                 seed,
                 supporter_count,
+                has_monitors,
                 maximum_depth: depth.maximum_depth,
                 block_count: length.block_count,
                 trial_index: trial,
@@ -308,6 +315,7 @@ fn run_experiment(
             let report = run_denial(
                 seed,
                 supporter_count,
+                has_monitors,
                 phone_count,
                 start_progress(progress, phone_count * list_attacks().len() as u64),
             );
@@ -412,10 +420,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
     let style = ProgressStyle::with_template("simulating {wide_bar} {human_pos}/{human_len}, {eta} left")?;
     let progress = ProgressBar::no_length().with_style(style);
-    let (Arguments { seed, supporter_count, experiment, .. }, worker_progress) =
+    let (Arguments { seed, supporter_count, no_monitors, experiment, .. }, worker_progress) =
         (arguments, progress.clone());
+    let has_monitors = !no_monitors && supporter_count.is_none();
     let worker = thread::spawn(move || {
-        pool.install(|| run_experiment(experiment, seed, supporter_count, &worker_progress, output))
+        pool.install(|| {
+            run_experiment(experiment, seed, supporter_count, has_monitors, &worker_progress, output)
+        })
     });
     monitor_experiment(seed, &progress, || worker.is_finished())?;
     let is_violation = worker.join().unwrap_or_else(|payload| resume_unwind(payload))?;
