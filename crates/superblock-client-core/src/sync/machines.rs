@@ -15,6 +15,9 @@ use super::{
 };
 use crate::requests::Entry;
 
+/// With more unanswered rounds about one tip than this, an overload is likelier than that all their peers are hostile.
+const PROMPT_HEDGE_LIMIT: usize = 3;
+
 /// The round-trip time that is assumed before any answer, and at least behind a proxy.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_secs(1);
 const PROXY_ROUND_TRIP: Duration = Duration::from_millis(2500);
@@ -154,6 +157,12 @@ impl SyncState {
     /// that each honest tip can look like a minority's.
     pub(super) fn may_be_overloaded(&self, tip: TipIndex) -> bool {
         self.is_congested || !self.is_minority_tip(tip)
+    }
+
+    /// Returns whether the next rounds about a tip are hedged in pairs and without a queue delay. No monitor can mark a peer that claims
+    /// the right tip and withholds its data, and the nodes of an attested sync would report an overload.
+    pub(super) fn suspects_impostors(&self, waiting_round_count: usize) -> bool {
+        self.evidence().is_attested() && !self.is_congested && waiting_round_count <= PROMPT_HEDGE_LIMIT
     }
 
     pub(super) fn is_flooded(&self) -> bool {

@@ -137,7 +137,8 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
     // The majority may be overloaded, and its stalls would change nothing.
     let may_be_busy = state.has_datagram_answer() && state.may_be_overloaded(tip);
     let mut open_rounds = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip));
-    let is_hedge = open_rounds.clone().next().is_some();
+    let open_count = open_rounds.clone().count();
+    let is_hedge = open_count > 0;
     if has_timely_request(state, plan, |_, purpose| is_round_for(purpose, tip))
         || (may_be_busy
             && open_rounds.any(|(id, entry, _)| !entry.has_datagram_failure && is_in_flight(state, id)))
@@ -194,6 +195,7 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
         Some(best) if !best.is_slow && !best.answered_rounds.is_empty() => 1,
         // Each round has its own timeout, so a slow machine waits for what prompt ones will add to it.
         Some(best) if best.is_slow && has_timely_request(state, plan, is_prompt_round) => 0,
+        _ if may_be_busy && is_hedge && state.suspects_impostors(open_count) => 2,
         _ if may_be_busy => (2 * count_refuted_claimants(state.evidence(), tip)).max(1),
         _ => (failed_count * if is_download { 2 } else { 6 }).max(1),
     };

@@ -14,7 +14,9 @@ use crate::{
 };
 
 /// The entries of the first steps. Once all have had their time, a missing attestation no longer delays the draw.
-const FIRST_STEP_SIZES: [usize; 3] = [1, 2, 5];
+const FIRST_STEP_SIZES: [usize; 3] = [1, 3, 4];
+/// The listed entries that are asked before the peers.
+const LISTED_ENTRY_LIMIT: usize = 3;
 /// The entries of each later step. Its delay doubles up to [`MAXIMUM_BACKOFF_EXPONENT`] times.
 const LATER_STEP_SIZE: usize = 2;
 const MAXIMUM_BACKOFF_EXPONENT: usize = 4;
@@ -34,6 +36,8 @@ pub(super) struct AttestationFetch {
     backoff_end: Duration,
     /// The step in which attestations were first requested by datagram.
     first_request_step: Option<usize>,
+    /// Whether any entry had replied at the last call.
+    is_online: bool,
 }
 
 /// Returns the time that a request gets beyond a round trip: 300 ms by default, and more behind a proxy.
@@ -51,11 +55,7 @@ impl AttestationFetch {
             }));
             endpoints.shuffle(generator);
             // The peers follow within the first steps, even if every listed entry is hostile.
-            endpoints.truncate(if first_index > 0 {
-                FIRST_STEP_SIZES[0] + FIRST_STEP_SIZES[1]
-            } else {
-                usize::MAX
-            });
+            endpoints.truncate(if first_index > 0 { LISTED_ENTRY_LIMIT } else { usize::MAX });
             endpoints
         });
         let entries = Vec::from_iter(entries);
@@ -68,6 +68,7 @@ impl AttestationFetch {
             step_start: 0,
             backoff_end: Duration::ZERO,
             first_request_step: None,
+            is_online: false,
         }
     }
 
@@ -95,10 +96,14 @@ impl AttestationFetch {
         times.max().unwrap_or_default()
     }
 
-    /// Returns the time of the draw if no further attestation arrives.
+    /// Returns the time of the draw if no further attestation arrives. A draw without the marks can cost the whole sync, so the
+    /// time in which no entry replies does not count, up to a quarter of the deadline.
     pub(super) fn find_draw_time(&self, state: &SyncState, exchanges: &Exchanges) -> Duration {
         let (evidence, round_trip) = (state.evidence(), exchanges.round_trip.unwrap_or_default());
-        let limit = (evidence.policy().claim_timeout / 2).max(4 * round_trip);
+        let claim_timeout = evidence.policy().claim_timeout;
+        let latest_start = (state.options.deadline / 4).min(claim_timeout.saturating_mul(3));
+        let start = exchanges.online_since.map_or(latest_start, |time| time.min(latest_start));
+        let limit = start.saturating_add((claim_timeout / 2).max(4 * round_trip));
         let has_asked_all = self.step_count >= FIRST_STEP_SIZES.len();
         if !evidence.lacks_attestations()
             || (has_asked_all && exchanges.items.iter().all(|own| own.is_finished()))
@@ -114,6 +119,10 @@ impl AttestationFetch {
     /// Sends what is due. Returns the time at which more is due.
     pub(super) fn send_requests(&mut self, state: &mut SyncState, exchanges: &mut Exchanges) -> Duration {
         let now = state.clock().run_time();
+        // The steps without any reply have shown nothing about the entries.
+        if exchanges.online_since.is_some() && !std::mem::replace(&mut self.is_online, true) {
+            (self.step_count, self.backoff_end) = (self.step_count.min(1), Duration::ZERO);
+        }
         // On a slow link, many hellos are answered. Only one of those entries is asked, until it has failed or is late.
         for exchange in exchanges.items.iter_mut().filter(|own| matches!(own.stage, Stage::Greeted(_))) {
             if self.first_request_step.is_none_or(|step| step < self.step_count) {
@@ -142,7 +151,7 @@ impl AttestationFetch {
     }
 
     /// From the last of the first steps on, every third request takes the other carrier, until the usual one has
-    /// brought an answer.
+    /// brought an answer. While only the other one has had replies, all requests take it.
     fn select_carrier(&self, state: &SyncState, exchanges: &Exchanges, index: usize) -> Carrier {
         let (usual, other) = match (state.evidence().policy().uses_datagrams, state.options.defers_datagrams)
         {
@@ -152,7 +161,10 @@ impl AttestationFetch {
         };
         let has_answer =
             exchanges.items.iter().any(|own| own.carrier == usual && matches!(own.stage, Stage::Answered));
-        if self.step_count >= FIRST_STEP_SIZES.len() && index.is_multiple_of(3) && !has_answer {
+        let has_reply = |carrier| exchanges.items.iter().any(|own| own.carrier == carrier && own.has_reply);
+        if (has_reply(other) && !has_reply(usual))
+            || (self.step_count >= FIRST_STEP_SIZES.len() && index.is_multiple_of(3) && !has_answer)
+        {
             other
         } else {
             usual

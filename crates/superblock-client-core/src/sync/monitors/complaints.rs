@@ -18,14 +18,18 @@ pub(super) struct Complaints {
     sent_count: usize,
 }
 
-/// Returns whether `claim` holds up the sync, and is no honest peer's as far as the client can tell. A tip that the monitors
-/// or most peers have is slow because of an overload, to which complaints would add.
-fn is_blocking(state: &SyncState, plan: &Plan, claim: &ClaimRecord) -> bool {
+/// Returns whether `claim` is no honest peer's, as far as the client can tell. A tip that the monitors or most peers have is slow
+/// because of an overload, to which complaints would add.
+fn is_disputed(state: &SyncState, claim: &ClaimRecord) -> bool {
     let evidence = state.evidence();
-    let is_disputed = !evidence.is_attested_block(claim.tip)
-        && 2 * evidence.list_claims(claim.tip).count() <= evidence.list_drawn_peers().count();
+    !evidence.is_attested_block(claim.tip)
+        && 2 * evidence.list_claims(claim.tip).count() <= evidence.list_drawn_peers().count()
+}
+
+/// Returns whether `claim` holds up the sync.
+fn is_blocking(state: &SyncState, plan: &Plan, claim: &ClaimRecord) -> bool {
     (!claim.known_tips.is_empty() && plan.known_tip_peers.contains(&claim.peer))
-        || (is_disputed
+        || (is_disputed(state, claim)
             && (plan.queries.contains_key(&claim.tip) || state.get_service(claim.tip) > Service::Prompt))
 }
 
@@ -37,7 +41,8 @@ impl Complaints {
         Self { monitors: monitors.collect(), due_times: Vec::new(), sent_count: 0 }
     }
 
-    /// Forwards each claim that has held up the sync for a quarter of a window. Returns the time at which the next one may have.
+    /// Forwards each claim that has held up the sync for a quarter of a window. A close race ends it sooner, so its
+    /// claims are forwarded at once. Returns the time at which the next one may be due.
     pub(super) fn send_complaints(
         &mut self,
         state: &mut SyncState,
@@ -49,9 +54,10 @@ impl Complaints {
             .resize(state.evidence().claims().len(), now + state.evidence().policy().claim_timeout / 4);
         for (index, due_time) in self.due_times.iter_mut().enumerate() {
             let claim = &state.evidence().claims()[index];
-            if *due_time <= now
+            let is_racing =
+                !state.race_checks.is_empty() && *due_time < Duration::MAX && is_disputed(state, claim);
+            if (is_racing || (*due_time <= now && is_blocking(state, plan, claim)))
                 && self.sent_count < COMPLAINT_LIMIT
-                && is_blocking(state, plan, claim)
                 && let Some(complaint) = claim.complaint.clone()
             {
                 (*due_time, self.sent_count) = (Duration::MAX, self.sent_count + 1);

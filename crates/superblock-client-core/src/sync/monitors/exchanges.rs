@@ -35,6 +35,8 @@ pub(super) struct Exchange {
     pub(super) endpoint: Endpoint,
     pub(super) carrier: Carrier,
     pub(super) stage: Stage,
+    /// Whether its hello has been answered, or its connect has completed.
+    pub(super) has_reply: bool,
     tag: Tag,
     started_at: Duration,
     /// The time of its last datagram or of its completed connect.
@@ -46,6 +48,8 @@ pub(super) struct Exchanges {
     pub(super) items: Vec<Exchange>,
     /// The lowest that a hello or a connect has shown.
     pub(super) round_trip: Option<Duration>,
+    /// The time of the first such reply. The phone may have had no network before.
+    pub(super) online_since: Option<Duration>,
 }
 
 impl Exchange {
@@ -123,6 +127,7 @@ impl Exchanges {
             endpoint,
             carrier,
             stage: Stage::Failed,
+            has_reply: false,
             tag,
             started_at: now,
             sent_at: now,
@@ -182,7 +187,11 @@ impl Exchanges {
             tag == Some(exchange.tag) || (connection.is_some() && connection == exchange.get_connection())
         });
         let Some(exchange) = exchange else { return false };
-        self.round_trip = self.round_trip.into_iter().chain(exchange.handle_input(state, input)).min();
+        if let Some(round_trip) = exchange.handle_input(state, input) {
+            self.round_trip = Some(round_trip.min(self.round_trip.unwrap_or(round_trip)));
+            self.online_since.get_or_insert(state.clock().run_time());
+            exchange.has_reply = true;
+        }
         true
     }
 

@@ -371,6 +371,9 @@ fn compute_queue_delay(state: &SyncState, id: RequestId) -> Duration {
     let earlier = state.list_requests().take_while(|(other, ..)| *other < id);
     let earlier_count =
         earlier.filter(|(_, entry, purpose)| find_waiting_tip(entry, *purpose) == Some(tip)).count();
+    if state.suspects_impostors(earlier_count + 1) {
+        return Duration::ZERO;
+    }
     let is_audit = !state.evidence().get_tip(tip).unanswered_points().is_empty();
     let factor = (1 << (earlier_count + usize::from(is_audit)).min(4)) / 2;
     // An overloaded node answers most rounds just before their queue timeout, which is twice that of a claim.
