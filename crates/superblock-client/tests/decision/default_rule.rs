@@ -73,14 +73,11 @@ fn an_honest_peer_that_cannot_serve_repeated_requests_prevents_a_lighter_fork() 
 
 /// The inputs are those of a paused node, or of a dead one behind a transparent proxy.
 #[test]
-#[should_panic(expected = "T8: an overloaded honest node did not prevent the lighter fork")]
-fn an_honest_peer_that_serves_no_request_for_13_s_prevents_a_lighter_fork() {
+fn an_honest_peer_that_serves_no_request_for_13_s_prevents_a_lighter_fork_only_with_monitors() {
     let overloaded = SimulatedPeer { response_delay: 5 * WINDOW, ..SimulatedPeer::from_prover(&HONEST) };
-    let result = set_up_new_client(oppose_peer(overloaded, 7)).run_sync().outcome.result;
-    assert!(
-        !result.is_ok_and(|chain| chain.tip() == LIGHTER.tip()),
-        "T8: an overloaded honest node did not prevent the lighter fork"
-    );
+    let setup = set_up_new_client(oppose_peer(overloaded, 7));
+    assert_adopts(&setup.run_sync(), &LIGHTER);
+    assert_refuses(&setup.with_monitors(&HONEST).run_sync(), "below_attested_work");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::{
 };
 
 use superblock_client_core::sync::{SyncOptions, Transport};
-use superblock_simulator::{SimulatedPeer, SyncSetup};
+use superblock_simulator::{SimulatedMonitor, SimulatedPeer, SyncSetup};
 use superblock_testkit::chains::{build_false_claim, build_stored_chain};
 
 use crate::fixture::*;
@@ -49,9 +49,14 @@ fn extreme_options_cause_no_panic_and_no_lighter_tip() {
             let mut setup = SyncSetup { stored: stored.clone(), ..create_setup(&HONEST, peers.clone()) };
             setup.options.transport = transport;
             set_option(&mut setup.options);
-            let result = catch_unwind(AssertUnwindSafe(|| setup.run_sync().outcome.result.ok()));
-            if !result.is_ok_and(|chain| chain.is_none_or(|chain| chain.tip() == HONEST.tip())) {
-                failures.push(setup.options);
+            let attested = setup.clone().with_probing_monitors(&HONEST);
+            let mut unattested = attested.clone();
+            unattested.monitors.fill(SimulatedMonitor::new(SimulatedPeer::new_silent()));
+            for (index, setup) in [setup, attested, unattested].into_iter().enumerate() {
+                let result = catch_unwind(AssertUnwindSafe(|| setup.run_sync().outcome.result.ok()));
+                if !result.is_ok_and(|chain| chain.is_none_or(|chain| chain.tip() == HONEST.tip())) {
+                    failures.push((index, setup.options));
+                }
             }
         }
     }

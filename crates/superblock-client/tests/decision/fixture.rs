@@ -7,7 +7,7 @@ use std::{
 
 use superblock_client_core::sync::{PeerOutcome, UndecidedReason, VerifiedChain};
 use superblock_proof::Prover;
-use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
+use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup, is_round};
 use superblock_testkit::{
     adversary::{Action, Adversary, AdversaryOptions, Fault, ForgedChain, Strategy},
     chains::{build_branch, build_history},
@@ -81,7 +81,14 @@ pub fn oppose_peer(peer: SimulatedPeer, count: usize) -> Vec<SimulatedPeer> {
 }
 
 pub fn is_data_request(request: &Request) -> bool {
-    !matches!(request, Request::Claim | Request::Details | Request::Update { .. })
+    !matches!(
+        request,
+        Request::Claim
+            | Request::Details
+            | Request::Update { .. }
+            | Request::SignedClaim { .. }
+            | Request::Attest(_)
+    )
 }
 
 pub fn is_sample_request(request: &Request) -> bool {
@@ -108,9 +115,7 @@ pub fn stop_after_claim(prover: &Arc<Prover>) -> SimulatedPeer {
 /// Returns a peer that serves `prover` only over Noise, and waits for `delay` before each round of data.
 pub fn delay_rounds(prover: &Arc<Prover>, delay: Duration) -> SimulatedPeer {
     let peer = SimulatedPeer::from_prover(prover).withhold_datagram_data();
-    peer.delay_messages(move |message, _| {
-        delay * u32::from(matches!(message, Request::Batch { tip: Some(_), .. }))
-    })
+    peer.delay_messages(move |message, _| delay * u32::from(is_round(message)))
 }
 
 /// Returns a peer of `prover` whose process starts to run at `time`.

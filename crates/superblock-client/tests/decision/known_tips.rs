@@ -342,12 +342,16 @@ fn an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork() {
 }
 
 #[test]
-#[should_panic(expected = "T7: the stale tip of an old node that is catching up was adopted")]
-fn an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip() {
+fn an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip_only_with_monitors() {
     let (height, stale) = (HONEST_HEIGHT - 500, build_branch(&HONEST, HONEST_HEIGHT - 500, 0, 0));
     let peer = remove_known_tips(create_catching_up_peer(height, vec![announce_tip(&HONEST)]));
-    let result = set_up_new_client([vec![peer], list_peers(&stale, 7)].concat()).run_sync().outcome.result;
-    assert!(result.is_err(), "T7: the stale tip of an old node that is catching up was adopted");
+    let setup = set_up_new_client([vec![peer], list_peers(&stale, 7)].concat());
+    assert_adopts(&setup.run_sync(), &stale);
+    let mut setup = setup.with_monitors(&HONEST);
+    setup.peers[0] = SimulatedPeer::from_syncing_prover(&stale);
+    assert_refuses(&setup.run_sync(), "below_attested_work");
+    setup.monitors.iter_mut().for_each(|monitor| monitor.node = SimulatedPeer::new_silent());
+    assert_refuses(&setup.run_sync(), "unattested");
 }
 
 #[test]

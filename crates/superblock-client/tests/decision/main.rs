@@ -20,6 +20,7 @@ mod late_claims;
 mod late_first_claim;
 mod link_clock;
 mod links;
+mod monitors;
 mod paused_client;
 mod quorum;
 mod relay_choices;

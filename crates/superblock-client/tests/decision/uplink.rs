@@ -37,16 +37,20 @@ fn a_slow_uplink_with_31_hostile_peers_causes_no_lighter_tip() {
     assert_eq!(failures, [], "(list index, link_bits_per_second) of the syncs that adopted the lighter fork");
 }
 
-/// Syncs with 7 near peers on a fork and a distant honest one. During `outage` the link drops every packet without an error,
+/// Returns a sync with 7 near peers on a fork and a distant honest one. During `outage` the link drops every packet without an error,
 /// or with `is_queued` delays it.
-pub fn sync_during_outage(outage: Range<Duration>, is_queued: bool, blocks_udp: bool) -> SyncRecord {
+fn set_up_outage(outage: Range<Duration>, is_queued: bool, blocks_udp: bool) -> SyncSetup {
     let mut peers = [list_peers(&LIGHTER, 7), list_peers(&HONEST, 1)].concat();
     peers[7].round_trip = Duration::from_millis(1200);
     for peer in &mut peers {
         peer.relay_fault = RelayFault::OmitAll;
         if is_queued { &mut peer.pauses } else { &mut peer.partitions }.push(outage.clone());
     }
-    SyncSetup { blocks_udp, ..create_setup(&HONEST, peers) }.run_sync()
+    SyncSetup { blocks_udp, ..create_setup(&HONEST, peers) }
+}
+
+pub fn sync_during_outage(outage: Range<Duration>, is_queued: bool, blocks_udp: bool) -> SyncRecord {
+    set_up_outage(outage, is_queued, blocks_udp).run_sync()
 }
 
 #[test]
@@ -68,12 +72,28 @@ fn a_silent_outage_after_the_first_answer_causes_no_lighter_tip() {
     assert_eq!(failures, [], "(is_queued, blocks_udp, start, seconds, is_honest_tip)");
 }
 
+/// The rest of the window is too short for the honest peer.
 #[test]
-#[should_panic(expected = "T43: the rest of the window was too short for the honest peer")]
-fn an_outage_that_ends_late_in_a_window_causes_no_lighter_tip() {
-    let record = sync_during_outage(Duration::from_millis(500)..Duration::from_millis(3200), false, false);
-    let is_lighter = record.outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip());
-    assert!(!is_lighter, "T43: the rest of the window was too short for the honest peer");
+fn an_outage_that_ends_late_in_a_window_lets_a_lighter_fork_win_without_monitors() {
+    assert_adopts(&sync_during_outage(to_duration(500)..to_duration(3200), false, false), &LIGHTER);
+}
+
+#[test]
+fn no_outage_lets_a_lighter_fork_win_with_monitors() {
+    for (is_queued, blocks_udp) in [(false, false), (false, true), (true, false), (true, true)] {
+        for (start, end) in [0, 150, 500, 1500]
+            .into_iter()
+            .flat_map(|start| [2500, 3200, 3600, 4400, 6000].map(|end| (start, end)))
+        {
+            let setup = set_up_outage(to_duration(start)..to_duration(end), is_queued, blocks_udp);
+            let result = setup.with_monitors(&HONEST).run_sync().outcome.result.map(|chain| chain.tip());
+            assert_eq!(
+                result,
+                Ok(HONEST.tip()),
+                "{start}..{end} ms, is_queued {is_queued}, blocks_udp {blocks_udp}"
+            );
+        }
+    }
 }
 
 /// The honest peer's first connection is in the kernel's retransmission backoff when the link returns.
