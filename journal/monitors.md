@@ -42,5 +42,22 @@ That state has no correct majority, and the rule would let a draw of only hostil
 An attested sync takes 4 round trips and a relay's delay: hello, attestations, claims, data. Asking for the data together with the claims would save one, and belongs to the scheduler.
 A returning phone without UDP also loses the update that came with its first claim.
 
-Entries are asked in steps of 1, 2 and 5, each after 300 ms. Asking them one by one, as first designed, would take up to 2.4 s for 8, above both latency targets.
+Entries are asked in steps of 1, 3 and 4, each after 300 ms. Asking them one by one, as first designed, would take up to 2.4 s for 8, above both latency targets.
 These requests bypass the table's timers, because the retry policy treats every machine with a cookie as a drawn peer.
+
+## What the simulator changed
+
+A model that wrote none of this code added monitors and entries to the simulator. Its monitors mark by a probe and by the complaints that arrive, not by a peer's role, so a fault that escapes both shows.
+It found no wrong tip, and four ways to miss the targets.
+
+| case, at 24 peers and 100 ms | before | cause and change | after |
+|---|---|---|---|
+| The link comes up after 5 s, or blocks UDP and resets half of the connections; 4 stallers are marked | nearly all syncs refused, and 6 of 25 | The 2 s before a draw without marks ran while no entry had replied. They now start at the first reply, the steps start again, and they keep the carrier that has replied. | no refusal |
+| 7 peers show a close race only to phones | 30 of 30 refused | The sync ended before a complaint was due, so nobody was ever marked. A race is now reported at once. | no refusal once marked |
+| 7 peers claim the honest tip, withhold its data and ignore requests as entries | p99 2.8 s | No monitor can mark them, and the doubling delay for an overloaded majority applied. An attested sync without overload marks now hedges its first rounds in pairs. | p99 1.55 s; 1.74 s if they are nearer |
+| 7 stallers ignore requests as entries | p99 1.45 s | Steps of 1, 2 and 5 begin with three hostile entries in 1.7% of the syncs. That left no time for the case above. | p99 0.95 s |
+
+Counting the 2 s from the start of the first answered request failed: a connect from before the outage completes late, and the time had then passed.
+
+One limit stays. An attestation names no block deeper than k, so a heavier winner is audited from genesis against a monitor on a deeper fork, which is rarely affordable.
+After a deep reorg, a sync therefore waits until a majority of the monitors has followed it.

@@ -128,12 +128,16 @@ async fn a_peer_without_a_descriptor_does_not_time_out() {
     assert_eq!(sync_without_honest_connection(|| io::Error::from_raw_os_error(EMFILE)).await, None);
 }
 
-/// T16: an honest peer from which nothing arrives looks like a dead one.
+/// An honest peer from which nothing arrives looks like a dead one.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lighter fork was adopted")]
-async fn an_unreachable_honest_peer_prevents_a_lighter_fork() {
-    let height = sync_without_honest_connection(|| io::ErrorKind::HostUnreachable.into()).await;
-    assert_ne!(height, Some(FORK_HEIGHT), "the lighter fork was adopted");
+async fn an_unreachable_honest_peer_prevents_a_lighter_fork_only_with_monitors() {
+    let create_error = || io::ErrorKind::HostUnreachable.into();
+    assert_eq!(sync_without_honest_connection(create_error).await, Some(FORK_HEIGHT));
+    let network = create_split_network(8).with_monitors(3);
+    let mut options = network.build_tcp_options();
+    fail_connects(&mut options, vec![network.network_file.peers[0].port], create_error);
+    let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+    assert_eq!(report.result.err().map(|reason| reason.get_code()), Some("below_attested_work"));
 }
 
 #[tokio::test(start_paused = true)]
