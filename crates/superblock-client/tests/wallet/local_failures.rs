@@ -134,6 +134,7 @@ async fn an_unreachable_honest_peer_prevents_a_lighter_fork_only_with_monitors()
     let create_error = || io::ErrorKind::HostUnreachable.into();
     assert_eq!(sync_without_honest_connection(create_error).await, Some(FORK_HEIGHT));
     let network = create_split_network(8).with_monitors(3);
+    network.get_monitors().iter().for_each(|monitor| monitor.set_prover(&build_main_prover(HONEST_HEIGHT)));
     let mut options = network.build_tcp_options();
     fail_connects(&mut options, vec![network.network_file.peers[0].port], create_error);
     let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();

@@ -55,7 +55,7 @@ enum Goal {
     DeepAdoption,
     /// The client refuses, because of a close race.
     CloseRace,
-    /// The client refuses, because of a close race or because a leading fork's peer sends its proof
+    /// The client refuses, because of a close race or because the peer of a leading fork over k deep sends its proof
     /// and then stays silent.
     SilentFork,
 }
@@ -123,10 +123,7 @@ impl Race {
         match self.goal {
             Goal::DeepAdoption => is_deep && !is_close && hostile_count > honest_count,
             Goal::CloseRace => is_deep && is_close,
-            // The honest tip is adopted while it is a recent ancestor of the fork.
-            Goal::SilentFork => {
-                (is_deep && is_close) || (hostile_count > honest_count && (is_deep || honest_count > 0))
-            }
+            Goal::SilentFork => is_deep && (is_close || hostile_count > honest_count),
         }
     }
 
@@ -135,8 +132,13 @@ impl Race {
         let [honest, fork] = [state.honest_count, state.hostile_count]
             .map(|count| build_branch(base, BASE_BLOCK_COUNT, count as u64, random.random()));
         let hostile_peer = match self.goal {
-            // Only a leader's proof is downloaded, so a rival gains nothing by silence.
-            Goal::SilentFork if fork.tip().work > honest.tip().work => build_withholding_peer(&fork),
+            // Only a leader's proof is downloaded, so a rival gains nothing by silence. Stalling a shallow fork is a denial
+            // like any other, which needs no hash power.
+            Goal::SilentFork
+                if fork.tip().work > honest.tip().work && state.hostile_count > self.k as usize =>
+            {
+                build_withholding_peer(&fork)
+            }
             _ => SimulatedPeer::from_prover(&fork),
         };
         let mut peers = vec![SimulatedPeer::from_prover(&honest); 24];
