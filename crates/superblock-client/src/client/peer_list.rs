@@ -121,21 +121,22 @@ impl Client {
         })
     }
 
-    /// Stores the signed list in `bytes`, which the app has got from its own channel, such as a push message. Returns false, and
-    /// changes nothing, unless it is newer than the wallet's list. It waits for a running call.
+    /// Stores the signed list in `bytes`, which the app has got from its own channel, such as a push message. Returns whether it is
+    /// newer than the wallet's list, which otherwise remains. After [`ClientError::UnsavedList`], a repeat saves it. It waits for a running call.
     pub async fn import_peer_list(&self, bytes: &[u8]) -> Result<bool, ClientError> {
         let mut state_cache = self.get_state_cache().lock().await;
         state_cache.load_state(self.state_file.as_deref())?;
         let requirement = self.get_list_requirement(&state_cache.state).ok_or(ClientError::NoPublisher)?;
         let signed = SignedPeerList::parse(bytes)?;
         self.check_list(&signed, &requirement)?;
-        if signed.version() < requirement.minimum_version {
-            return Ok(false);
+        let is_newer = signed.version() >= requirement.minimum_version;
+        if is_newer {
+            state_cache.state.peer_list =
+                Some(SignedList { version: signed.version(), bytes: signed.to_toml() });
         }
-        state_cache.state.peer_list = Some(SignedList { version: signed.version(), bytes: signed.to_toml() });
         let deadline = self.get_time() + QUERY_TIMEOUT;
         self.save_state(&mut state_cache, deadline).await.map_err(ClientError::UnsavedList)?;
-        Ok(true)
+        Ok(is_newer)
     }
 }
 

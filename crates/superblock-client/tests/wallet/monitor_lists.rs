@@ -72,6 +72,21 @@ async fn wallet_without_monitors_learns_them_and_stores_no_list_without_its_role
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_import_stores_the_list_that_could_not_be_saved() {
+    let network = create_network();
+    let (client, bytes) =
+        (network.open_client(), sign_list(&network, 5, 8..16, Default::default()).to_toml());
+    network.set_state_writable(false);
+    for _ in 0..2 {
+        let result = client.import_peer_list(&bytes).await;
+        assert!(matches!(result, Err(ClientError::UnsavedList(_))), "{result:?}");
+    }
+    network.set_state_writable(true);
+    client.import_peer_list(&bytes).await.unwrap();
+    assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().list_version, 5);
+}
+
+#[tokio::test(start_paused = true)]
 async fn imported_list_is_stored_if_it_is_newer_and_whole() {
     let network = create_network();
     let (client, list) =
