@@ -190,9 +190,16 @@ impl SyncMachine {
         self.state.verifier.mark_unresolved(PeerIndex(peer));
     }
 
-    /// Adds the claim in `datagram`, if that answers a request of the finished sync.
-    pub fn add_late_datagram(&mut self, datagram: &[u8]) {
-        self.route_input(self.state.clock().elapsed(), Input::Datagram(datagram));
+    /// Takes what concerns the finished sync from `input`, which a later machine has got on the same sockets: the claim in a
+    /// datagram, or the machines of a peer's name. The driver reports a lookup only once.
+    pub fn add_late_input(&mut self, input: &Input<'_>) {
+        let is_relevant = matches!(
+            input,
+            Input::Datagram(_) | Input::ReplicaCount { .. } | Input::Lookup { is_pending: false, .. }
+        );
+        if is_relevant && input.get_peer().is_none_or(|peer| peer < self.evidence().peers().len()) {
+            self.route_input(self.state.clock().elapsed(), input.clone());
+        }
     }
 
     /// Returns the nonce for which the claims in further queries must be signed, if the list has monitors.

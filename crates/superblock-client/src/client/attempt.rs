@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_client_core::{
     query::Suspended,
-    sync::{SUSPENSION_THRESHOLD, SyncOutcome, VerifiedChain},
+    sync::{Input, SUSPENSION_THRESHOLD, SyncOutcome, VerifiedChain},
 };
 use superblock_proof::Proof;
 use tokio::sync::watch;
@@ -28,6 +28,8 @@ pub(super) struct Attempt {
     pub(super) proof: Option<Proof>,
     /// Whether a newer signed list was fetched.
     pub(super) has_new_list: bool,
+    /// Whether a network change, and no suspension, has ended it.
+    pub(super) has_network_change: bool,
     /// Set if a later claim has ruled out the verified tip, which has therefore been discarded.
     pub(super) continuation: Option<Continuation>,
 }
@@ -63,6 +65,9 @@ impl Client {
         state_cache.load_state(self.state_file.as_deref())?;
         let mut state = state_cache.state.clone();
         let list = self.select_list(&state);
+        // Its outcome says nothing about a chain that another process has stored since.
+        let continuation = continuation
+            .filter(|_| evidence.sync.iter().all(|sync| sync.evidence().stored() == state.chain.as_ref()));
         let is_suspended = clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD;
         if is_suspended || (start >= deadline && continuation.is_none()) {
             let reason = if is_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
@@ -72,10 +77,12 @@ impl Client {
                 search_results: SearchResults::default(),
                 proof: None,
                 has_new_list: false,
+                has_network_change: false,
                 continuation: None,
             });
         }
         let is_continuation = continuation.is_some();
+        let earlier_byte_count = continuation.as_ref().map_or(0, |earlier| earlier.run.session.count_bytes());
         let Continuation { mut run, outcome, decision_time } = match continuation {
             Some(continuation) => continuation,
             None => {
@@ -142,7 +149,7 @@ impl Client {
         report.round_trip_count += query_round_trip_count;
 
         // The verifier has the last word, on all claims of the call.
-        session.drain_datagrams(|datagram| sync.add_late_datagram(datagram)).await;
+        session.drain_datagrams(|datagram| sync.add_late_input(&Input::Datagram(datagram))).await;
         claims.iter().for_each(|(address, response)| {
             evidence.add_query_response(&self.network.consensus, address, response)
         });
@@ -161,9 +168,10 @@ impl Client {
                 report.peers = next.peers.iter().map(|peer| PeerSummary::new(peer, &run.session)).collect();
             }
             report.round_trip_count += next.round_trip_count - outcome.round_trip_count;
-            (report.header_count, report.byte_count) = (next.header_count, run.session.count_bytes());
+            report.header_count = next.header_count;
             next_outcome = Some(next);
         }
+        report.byte_count = run.session.count_bytes() - earlier_byte_count;
         if report.result.is_ok() {
             // A delisted peer takes part only for its earlier claim, and is reported only in a refusal.
             report.peers.retain(|reported| run.list.peers.iter().any(|peer| peer.key == reported.peer.key));
@@ -175,6 +183,7 @@ impl Client {
             .is_some_and(|next| !is_continuation && Some(next.tip()) != verified.map(VerifiedChain::tip));
         let is_interrupted = queried.is_err()
             || next_outcome.as_ref().is_some_and(|next| next.result == Err(UndecidedReason::Suspended));
+        let has_network_change = is_interrupted && !run.session.has_been_suspended;
         let (has_heavier_claim, has_new_list) =
             (has_newer_tip || is_ruled_out(evidence), state.peer_list != state_cache.state.peer_list);
         let continuation = next_outcome
@@ -208,7 +217,7 @@ impl Client {
             search_results = SearchResults::default();
         }
         let proof = chain.filter(|_| report.result.is_ok()).map(|chain| chain.proof.clone());
-        Ok(Attempt { report, search_results, proof, has_new_list, continuation })
+        Ok(Attempt { report, search_results, proof, has_new_list, has_network_change, continuation })
     }
 
     pub(super) fn report_progress(&self, progress: Progress) {

@@ -13,17 +13,17 @@ use super::poll::Announcement;
 use crate::environment::create_generator;
 
 /// Runs the future of `start`, whose sessions take the given flag as their `interruption`, and sets that once `event` completes.
-/// Their machines then read the claims that wait in the sockets, which a cancellation would lose. Also returns the flag's value.
+/// Their machines then read the claims that wait in the sockets, which a cancellation would lose.
 pub(super) async fn run_interruptible<T>(
     event: impl Future<Output = ()>,
     start: impl AsyncFnOnce(watch::Receiver<bool>) -> T,
-) -> (T, bool) {
+) -> T {
     let (sender, interruption) = watch::channel(false);
     let future = pin!(start(interruption));
     tokio::select! {
         biased;
         never = async { event.await; sender.send_replace(true); pending().await } => never,
-        output = future => (output, *sender.borrow()),
+        output = future => output,
     }
 }
 

@@ -255,7 +255,7 @@ impl<'a> Follower<'a> {
                 }
             }
         };
-        let (announcement, _) = run_interruptible(sync_event, poll_peers).await;
+        let announcement = run_interruptible(sync_event, poll_peers).await;
         // A cancelled call leaves the announcement for the next one.
         self.announcement = announcement.or(self.announcement.take());
         self.next_sync_time = Duration::ZERO;

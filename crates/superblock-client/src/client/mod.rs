@@ -32,6 +32,7 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 pub use watchlist::Watchlist;
 
 use self::{
+    attempt::Attempt,
     call_evidence::{CallEvidence, run_interruptible},
     notices::{KnownStableSends, OwnNotices},
     search::SearchScope,
@@ -276,11 +277,10 @@ impl Client {
                 )
                 .await
             };
-            let (result, has_network_change) =
-                run_interruptible(self.network_change.notified(), run_attempt).await;
-            let attempt::Attempt { mut report, search_results, proof, has_new_list, continuation } = result?;
+            let Attempt { mut report, search_results, proof, has_new_list, has_network_change, continuation } =
+                run_interruptible(self.network_change.notified(), run_attempt).await?;
             byte_count += report.byte_count;
-            if report.result == Err(UndecidedReason::Suspended) && has_network_change {
+            if has_network_change {
                 continue;
             }
             if report.result == Err(UndecidedReason::Suspended) && restart_count < MAXIMUM_SUSPENSION_RESTARTS
@@ -299,8 +299,6 @@ impl Client {
                 continue;
             }
             if continuation.is_some() && claim_restart_count < MAXIMUM_CLAIM_RESTARTS {
-                // The next attempt reports all bytes of its session.
-                byte_count -= report.byte_count;
                 next_continuation = continuation;
                 claim_restart_count += 1;
                 continue;

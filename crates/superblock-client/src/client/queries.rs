@@ -47,7 +47,7 @@ pub(super) struct Queries<'a> {
     pub(super) claims: Vec<(PeerAddress, Response)>,
     /// If it is set, the claims must be signed for it.
     pub(super) claim_nonce: Option<Nonce>,
-    /// The finished sync, whose datagrams can still be answered.
+    /// The finished sync, whose datagrams can still be answered, and whose names can still resolve.
     sync: Option<&'a mut SyncMachine>,
 }
 
@@ -162,9 +162,8 @@ impl<'a> Queries<'a> {
         );
         let (addresses, exchanges) =
             (self.session.list_addresses(), exchanges.with_claim_nonce(self.claim_nonce));
-        let on_input = |input: &Input<'_>| match (input, &mut self.sync) {
-            (Input::Datagram(datagram), Some(sync)) => sync.add_late_datagram(datagram),
-            (Input::Message(connection, message), _) if message.len() <= MAXIMUM_SIGNED_CLAIM_BYTES => {
+        let on_input = |input: &Input<'_>| match input {
+            Input::Message(connection, message) if message.len() <= MAXIMUM_SIGNED_CLAIM_BYTES => {
                 if let Ok(
                     response @ (Response::Claim(_)
                     | Response::UnknownTip { .. }
@@ -174,7 +173,7 @@ impl<'a> Queries<'a> {
                     self.claims.push((addresses[connection.endpoint.peer].clone(), response));
                 }
             }
-            _ => {}
+            _ => self.sync.iter_mut().for_each(|sync| sync.add_late_input(input)),
         };
         self.round_trip_count +=
             self.session.run_machine(QueryMachine::new(exchanges, handler), on_input).await?;

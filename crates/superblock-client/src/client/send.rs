@@ -1,6 +1,6 @@
 //! Sending a transaction. It needs no sync.
 
-use std::{future::pending, pin::pin, time::Duration};
+use std::{future::pending, time::Duration};
 
 use superblock_chain::{Hash, Transaction};
 use superblock_client_core::{TrafficBudget, peers::draw_peers, query::Suspended, sync::Endpoint};
@@ -8,6 +8,7 @@ use superblock_wire::PeerList;
 
 use super::{
     Client, MAXIMUM_SUSPENSION_RESTARTS,
+    call_evidence::run_interruptible,
     offer::Offer,
     queries::{QUERY_TIMEOUT, Queries},
 };
@@ -151,21 +152,23 @@ impl Client {
             session.budget = budget.clone();
             let (monitor, portal_probe) = (session.create_monitor(), session.probe_portal());
             let mut queries = Queries::new(self, &mut session, &[], deadline).with_memory(&state.peer_memory);
-            let network_change = pin!(self.network_change.notified());
             let list_fallback = async {
                 self.sleep_until(deadline - QUERY_TIMEOUT.min(timeout / 4)).await;
                 if monitor.has_answer() {
                     pending().await
                 }
             };
-            let result = tokio::select! {
-                biased;
-                () = network_change => None,
-                result = queries.run_offer(offer) => Some(result),
-                never = portal_probe => match never {},
-                () = monitor.wait_for_failure() => Some(Ok(())),
-                () = list_fallback, if has_other_peers => Some(Ok(())),
+            let run_offer = async |interruption| {
+                queries.session.interruption = Some(interruption);
+                tokio::select! {
+                    biased;
+                    result = queries.run_offer(offer) => result,
+                    never = portal_probe => match never {},
+                    () = monitor.wait_for_failure() => Ok(()),
+                    () = list_fallback, if has_other_peers => Ok(()),
+                }
             };
+            let result = run_interruptible(self.network_change.notified(), run_offer).await;
             if !queries.slow_peers.is_empty() {
                 self.save_changes(deadline, move |state| queries.record_slow_peers(&mut state.peer_memory))
                     .await;
@@ -173,12 +176,12 @@ impl Client {
             report.byte_count += session.count_bytes();
             let group_size = self.options.sync.peer_count.min(session.list_candidates().len());
             match result {
-                None => {}
-                Some(Err(Suspended)) if restart_count < MAXIMUM_SUSPENSION_RESTARTS => {
+                Err(Suspended) if !session.has_been_suspended => {}
+                Err(Suspended) if restart_count < MAXIMUM_SUSPENSION_RESTARTS => {
                     restart_count += 1;
                     deadline = self.renew_deadline(deadline, timeout);
                 }
-                Some(Ok(())) if has_other_peers && 2 * offer.count_acceptances() <= group_size => {
+                Ok(()) if has_other_peers && 2 * offer.count_acceptances() <= group_size => {
                     has_other_peers = false;
                     report.byte_count += self.fetch_shipped_list(&mut state, &list, deadline).await;
                     let PeerList { version, peers, .. } = self.select_list(&state);
@@ -193,7 +196,7 @@ impl Client {
                     let added = draw_peers(&peers, &mut create_generator());
                     drawn.extend(added.into_iter().filter(|peer| !list.peers.contains(peer)));
                 }
-                Some(_) => break session,
+                _ => break session,
             }
         };
         let refusals = offer.receipts.iter().filter_map(|(&peer, receipts)| {

@@ -54,6 +54,8 @@ pub(super) struct SyncRun {
     /// The addresses of its peers, in draw order.
     drawn: Vec<PeerAddress>,
     candidates: Vec<Candidate>,
+    /// Whether any datagram has been answered, such as a probe.
+    has_reply: bool,
     /// A clock reading.
     pub(super) started_at: Duration,
 }
@@ -104,19 +106,27 @@ impl Client {
         let mut machine = session.create_sync(options, candidate_list, state.chain.clone());
         inheritance.apply_to(&mut machine, &list);
         evidence.sync = Some(Box::new(machine));
-        SyncRun { session, list, drawn, candidates, started_at: self.get_time() }
+        SyncRun { session, list, drawn, candidates, has_reply: false, started_at: self.get_time() }
     }
 
     /// Runs the sync in `evidence` until it has an outcome, and updates all of `state` but its chain.
     pub(super) async fn run_sync(
         &self,
-        SyncRun { session, list: PeerList { peers: list, version, .. }, drawn, candidates, .. }: &mut SyncRun,
+        run: &mut SyncRun,
         state: &mut State,
         evidence: &mut CallEvidence,
         deadline: Duration,
         silence_limit: Option<Duration>,
         progress: &mut Progress,
     ) -> SyncOutcome {
+        let SyncRun {
+            session,
+            list: PeerList { peers: list, version, .. },
+            drawn,
+            candidates,
+            has_reply,
+            ..
+        } = run;
         let (timeout, unix_time) = (deadline.saturating_sub(self.get_time()), self.get_unix_time());
         let list_fallback = ListFallback {
             time: timeout - QUERY_TIMEOUT.min(timeout / 4),
@@ -126,9 +136,8 @@ impl Client {
         let (list_delay, (answers, answer_receiver)) =
             (self.options.sync.claim_timeout.min(timeout / 2), watch::channel(Vec::new()));
         let machine = evidence.sync.as_deref_mut().expect("`start_sync` has created it");
-        let mut has_reply = false;
         let on_input = |input: &Input<'_>| {
-            has_reply = has_reply
+            *has_reply = *has_reply
                 || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
         };
         let mut list_session = session.create_sibling(drawn);
@@ -171,8 +180,8 @@ impl Client {
         }
         // Without this, each retry would draw the whole list again, and with it the peer that blocks the sync.
         let has_proof = matches!(outcome.result, Ok(_) | Err(UndecidedReason::SilentHigherClaim { .. }));
-        if has_reply || (session.has_sent_datagram() && has_proof) {
-            state.is_udp_blocked = !has_reply && !outcome.has_datagram_answer;
+        if *has_reply || (session.has_sent_datagram() && has_proof) {
+            state.is_udp_blocked = !*has_reply && !outcome.has_datagram_answer;
         }
         state.peer_memory.record_outcome(candidates, &outcome, unix_time);
         state

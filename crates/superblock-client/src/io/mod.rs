@@ -34,8 +34,8 @@ use superblock_chain::Consensus;
 use superblock_client_core::{
     TrafficBudget,
     sync::{
-        Action, Candidate, CandidateList, ConnectionFailure, ConnectionId, Endpoint, Input, StateMachine,
-        StoredChain, SyncMachine, SyncOptions, SyncOutcome,
+        Action, Candidate, CandidateList, ConnectionFailure, ConnectionId, Endpoint, Input,
+        SUSPENSION_THRESHOLD, StateMachine, StoredChain, SyncMachine, SyncOptions, SyncOutcome,
     },
 };
 use superblock_net::{
@@ -94,6 +94,8 @@ pub struct Session {
     pub(crate) budget: TrafficBudget,
     /// Once it is true, each machine gets an [`Input::Interruption`].
     pub(crate) interruption: Option<watch::Receiver<bool>>,
+    /// Whether the process was suspended during a machine. Its outcome does not tell that from an interruption.
+    pub(crate) has_been_suspended: bool,
 }
 
 impl Session {
@@ -122,6 +124,7 @@ impl Session {
             proxy_password: None,
             budget: TrafficBudget::default(),
             interruption: None,
+            has_been_suspended: false,
         }
     }
 
@@ -280,7 +283,9 @@ impl Session {
                 _ => {}
             }
             on_input(&input);
+            let wake_time = now.saturating_add(timeout);
             now = self.environment.clock.get_elapsed_time().saturating_sub(start);
+            self.has_been_suspended |= now.saturating_sub(wake_time) > SUSPENSION_THRESHOLD;
             machine.handle_input(now, input);
             tokio::task::coop::consume_budget().await;
         }

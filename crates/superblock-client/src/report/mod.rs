@@ -169,7 +169,6 @@ impl SyncReport {
         self.excluded_peers = excluded.map(|endpoint| session.get_address(endpoint).key).collect();
         self.excluded_peers.sort_unstable();
         self.header_count = outcome.header_count;
-        self.byte_count = session.count_bytes();
         self.round_trip_count = outcome.round_trip_count;
         self.peers = outcome.peers.iter().map(|peer| PeerSummary::new(peer, session)).collect();
         if let Err(UndecidedReason::SilentHigherClaim { peers, .. }) = &outcome.result {

@@ -19,6 +19,7 @@ mod peers;
 mod phone;
 mod polls;
 mod restored_states;
+mod resumed_syncs;
 mod send;
 mod send_reorgs;
 mod send_storage;

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_client::{BlockStatus, ClientOptions, PeerOutcome, Phase, Progress, UndecidedReason};
+use superblock_client::{BlockStatus, Client, ClientOptions, PeerOutcome, Phase, Progress, UndecidedReason};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -176,4 +176,55 @@ async fn calls_can_run_in_a_spawned_task() {
         client.withdraw_send(id).await
     });
     assert_eq!(task.await.unwrap().unwrap().unwrap().attempt_count, 1);
+}
+
+/// A phone that wakes up usually reports a network change too.
+#[tokio::test(start_paused = true)]
+async fn suspension_with_a_network_change_restarts_the_timeout() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    let id = build_transaction("main", 7).compute_id();
+    for milliseconds in (50..400).step_by(100) {
+        let client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
+        let (report, ()) = tokio::join!(client.confirm(id, TIMEOUT), async {
+            sleep(Duration::from_millis(milliseconds)).await;
+            network.clock.suspend_for(60);
+            client.notify_network_change();
+        });
+        let report = report.unwrap();
+        assert!(report.confirmation.is_some(), "after {milliseconds} ms: {:?}", report.sync.result);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspension_with_a_network_change_restarts_the_timeout_of_a_send() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    let client = network.open_client();
+    let (report, ()) = tokio::join!(client.send(b"payment", TIMEOUT), async {
+        sleep(Duration::from_millis(50)).await;
+        network.clock.suspend_for(60);
+        client.notify_network_change();
+    });
+    assert_eq!(report.unwrap().accepted_peer_count, 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn network_changes_alone_restart_no_timeout() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_secs(2));
+    let client = network.open_client();
+    let notify_changes = async {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            client.notify_network_change();
+        }
+    };
+    let timeout = Duration::from_millis(5500);
+    let calls = async { tokio::join!(client.sync(timeout), client.send(b"payment", timeout)) };
+    let (synced, sent) = tokio::select! {
+        reports = calls => reports,
+        never = notify_changes => never,
+    };
+    assert_eq!([synced.unwrap().elapsed, sent.unwrap().elapsed], [timeout; 2]);
 }
