@@ -90,7 +90,8 @@ fn a_repair_on_a_full_disk_is_reported_and_completes_once_space_is_free() {
 /// Checks the first node of `network` under a name with `address_count` addresses, of which only the first is its own.
 fn check_name(network: &ListNetwork, address_count: usize) -> Vec<Value> {
     network.write_app_file(&[network.get_address(0).replace("127.0.0.1", "node.test")]);
-    let hosts: String = (1..=address_count).map(|index| format!("127.0.0.{index} node.test\n")).collect();
+    // A wallet looks up the absolute name, which matches only an entry with a final dot.
+    let hosts: String = (1..=address_count).map(|index| format!("127.0.0.{index} node.test.\n")).collect();
     network.workspace.write_file("hosts", hosts);
     let script = "mount --bind hosts /etc/hosts && exec \"$0\" peer-list check --network app.toml --json";
     let output =
