@@ -28,6 +28,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [chain-length](chain-length.md) | Costs that grew with the chain | |
 | [checker-reachability](checker-reachability.md) | Who was reachable | [checks-that-can-fail](checks-that-can-fail.md) |
 | [checks-that-can-fail](checks-that-can-fail.md) | Checks that can fail | |
+| [ci-time](ci-time.md) | CI in under 15 minutes | |
 | [cluster-load](cluster-load.md) | Load across machines: from 15,000 syncs a second to 40,000 | [relay-load](relay-load.md) |
 | [data-directory](data-directory.md) | What a node may assume of its lock, its file system and its threads | |
 | [datagram-claims](datagram-claims.md) | Claims by datagram | partly: [relayed-claims](relayed-claims.md) |

@@ -4,7 +4,7 @@ Found by a model that read the tests' history and wrote none of the product.
 
 **Symptom.** Only `scripts/check-release` ran mutants. So the verifier and the table of requests gained rules that none of their own tests covered.
 
-**Fix.** `.ci/run` mutates the eight files that decide an adoption. Its 478 mutants took 2,850 s of CPU time in 10 shards on a busy machine, and the tool's installation 130 s.
+**Fix**, until [CI was shortened](../ci-time.md). `.ci/run` mutates the eight files that decide an adoption. Its 478 mutants took 2,850 s of CPU time in 10 shards on a busy machine, and the tool's installation 130 s.
 The dependencies are built once and copied to each shard. A limit on CPU time ends an endless loop. The timeout on the wall clock rose from 2 to 30 minutes, so that load does not fail a run.
 None of those mutants reaches either limit.
 
