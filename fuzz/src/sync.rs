@@ -53,7 +53,7 @@ pub fn check_sync(bytes: &[u8]) {
     let (options, unix_time) =
         (SyncOptions { transport, ..SyncOptions::default() }, HONEST.proof().tip().header.timestamp);
     let mut machine =
-        SyncMachine::new(CONSENSUS.clone(), options, candidates.collect(), stored, unix_time, [0; 32]);
+        SyncMachine::new(CONSENSUS.clone(), options, Vec::from_iter(candidates), stored, unix_time, [0; 32]);
     let (mut now, mut deliveries, mut delayed_deliveries) =
         (Duration::ZERO, VecDeque::new(), VecDeque::new());
     let mut responders = BTreeMap::new();
