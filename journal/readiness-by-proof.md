@@ -49,6 +49,7 @@ These were compared by argument.
 - **Only the audit's result matters.** A close race has shown enough after half of its samples. Each answer is now an event, which took it from 110 s to 54 and 61 s in two runs.
 - **8 s between two responses is enough for any link.** At 24 kbit/s a starting node was ready for 4.5 s, with or without the audit's answers as progress. The connections' counters
   showed 8 s without a byte of headers while the audit's response crossed. Valid data of a deep fork now extends the wait by 20 s, up to 60 s in all.
+- **60 s for each key is a bound.** Hostile seeds that claim in turn added theirs up. They share 300 s again, as in 0.4.0.
 
 ## An old disk
 
@@ -56,8 +57,10 @@ A restored miner without seeds was ready at once, filled 20 hours with cheap blo
 
 - A miner with an old tip listens for 4 s, and gives inbound claims their wait. Followers redial each second. Other nodes do not wait, because a wallet treats them as lagging peers.
 - The node saves the sockets of its last 32 outbound peers. At a start it dials those and the listed peers, and with an old tip it needs a ready one or a quorum.
+- Only a follower with a free outbound connection redialed. Twelve that had found each other left the miner unheard, so one with an old tip and no seed now probes one each second. Redialing would make a full seed evict without end.
+- The wait ends once the node has been ready, not once it has caught up: a clock in the past, as after a power cut, made the tip recent.
 - Making those peers seeds was rejected: a network's first node, and one whose followers are gone, would never start. They get 60 s.
-- **Still possible:** a miner whose known peers all stay away for those 60 s, or whose unknown followers for 4 s, mines on its old tip. It cannot tell that from being the first node. Seeds have no such timeout.
+- **Still possible:** a miner whose known peers all stay away for those 60 s, or whose unknown followers for 4 s, mines on its old tip. It cannot tell that from being the first node. With seeds it needs one outbound peer, but that may be another restored node: three that were cut off together mined after 60 s, and replaced 36 blocks.
 
 The same file ends the deadlock of names that resolve only for ready nodes (N43), as long as the addresses stay.
 

@@ -90,7 +90,7 @@ pub(crate) struct PeerNetwork {
     own_key_seeds: Arc<OwnKeySeeds>,
     monitor: ReadinessMonitor,
     remembered_peers: RememberedPeers,
-    /// The listed and remembered peers that are no seeds, which a node with discovery dials until it has caught up.
+    /// The listed and remembered peers that are no seeds, which a node with discovery dials until it has been ready.
     known_peers: Vec<PeerAddress>,
     relay: Arc<TransactionRelay>,
     announcement: watch::Sender<Announcement>,
@@ -190,7 +190,7 @@ impl PeerNetwork {
             return;
         }
         self.next_list_time = now + LIST_INTERVAL;
-        if !self.monitor.has_caught_up() {
+        if !self.monitor.has_been_ready() {
             book.insert_known(&self.known_peers);
         }
         if book.have_all_seeds_failed()
@@ -234,6 +234,7 @@ impl PeerNetwork {
     fn update_status(&mut self, peers: &[Arc<Peer>]) -> SyncStatus {
         let chain = &self.context.chain;
         let (snapshot, status) = self.monitor.update_status(peers, !self.selector.dials.is_empty());
+        self.selector.old_tip_work = (!self.monitor.is_tip_recent(&snapshot)).then(|| snapshot.tip().work);
         let is_current = |old: &Announcement| (old.tip, old.status) == (snapshot.tip(), status);
         if !is_current(&self.announcement.borrow()) {
             match Announcement::read(&**snapshot.view(), status) {

@@ -3,6 +3,7 @@
 //! - Seeds are preferred until they hold half of the outbound connections.
 //! - A public network group gets one discovered outbound peer, so that one operator cannot supply them all.
 //! - A seed's key gets one outbound peer. *Probes* of its other machines replace that peer only with a better one.
+//! - A node with an old tip and only discovered outbound peers probes its seeds, and keeps one that has other work.
 //! - An inbound peer beyond the limit evicts one of the newer half of the largest network group.
 
 use std::{
@@ -46,6 +47,9 @@ pub(super) struct PeerSelector {
     ban_deadlines: HashMap<Identity, Instant>,
     next_rotation_time: Instant,
     next_probe_time: Instant,
+    next_seed_probe_time: Instant,
+    /// The work of the node's tip, while that is old.
+    pub old_tip_work: Option<Work>,
     /// The member of `dials` that is a probe.
     pub probed_address: Option<PeerAddress>,
     /// The connections that seeds ended and that have not been replaced.
@@ -64,6 +68,8 @@ impl PeerSelector {
             ban_deadlines: HashMap::new(),
             next_rotation_time,
             next_probe_time: now + draw_rotation_delay(&config),
+            next_seed_probe_time: now,
+            old_tip_work: None,
             probed_address: None,
             lost_seed_count: 0,
             requested_keys: HashSet::new(),
@@ -88,6 +94,8 @@ impl PeerSelector {
         } else if now >= self.next_rotation_time {
             self.next_rotation_time = now + draw_rotation_delay(&self.config);
             rand::random()
+        } else if self.count_seeds(slots) == 0 {
+            return self.begin_seed_probe(peers, now);
         } else {
             return None;
         };
@@ -147,8 +155,22 @@ impl PeerSelector {
         self.probed_address.clone()
     }
 
+    /// Returns a seed to probe, and records the attempt. The tip may be old because that seed is the only miner. If it returns
+    /// with an old disk and knows no peer, it must hear this node before it mines.
+    fn begin_seed_probe(&mut self, peers: &[Arc<Peer>], now: Instant) -> Option<PeerAddress> {
+        if self.old_tip_work.is_none() || now < self.next_seed_probe_time || self.probed_address.is_some() {
+            return None;
+        }
+        self.next_seed_probe_time = now + MAXIMUM_SEED_BACKOFF;
+        let address = self.book.choose_address(true, now, Duration::ZERO, |seed| {
+            !self.book.has_own_key(seed) && self.can_dial(seed, true, peers, now)
+        })?;
+        self.dials.insert(address.clone(), now);
+        Some(self.probed_address.insert(address).clone())
+    }
+
     /// Records the end of the dial of `address`, where a machine may have sent `announcement`. Returns false for a probe
-    /// that found no better machine than the connected one. A tip after `latest_timestamp` is worse than any other,
+    /// that found no better machine than the connected one, or a seed with the work of the old tip. A tip after `latest_timestamp` is worse than any other,
     /// unless its machine vouches for it: the local clock may be the wrong one.
     pub fn finish_dial(
         &mut self,
@@ -160,7 +182,8 @@ impl PeerSelector {
         self.dials.remove(address);
         let is_probe = self.probed_address.take_if(|probed| probed == address).is_some();
         let Some(peer) = peers.iter().find(|peer| is_probe && peer.get_key() == Some(address.key)) else {
-            return true;
+            let has_same_work = announcement.is_some_and(|other| Some(other.tip.work) == self.old_tip_work);
+            return !(is_probe && has_same_work);
         };
         let get_rank = |announcement: &Announcement| {
             (
@@ -316,6 +339,30 @@ mod tests {
         selector.record_lost_peer(&addresses[0]);
         let replacements = begin_dials(&mut selector, now);
         assert_eq!((replacements.len(), selector.count_seeds(&replacements)), (1, 0));
+    }
+
+    #[test]
+    fn node_with_an_old_tip_and_no_seed_probes_one_each_second_and_keeps_only_one_with_other_work() {
+        let create_discovered_peer = |index: u8| {
+            let ip = [30, index, 0, 1];
+            create_peer(
+                index.into(),
+                ip,
+                Some(PeerAddress::new(PublicKey([100 + index; 32]), (ip, 1).into())),
+            )
+        };
+        let peers = Vec::from_iter((0..8).map(create_discovered_peer));
+        let announcement = peers[0].announcement.borrow().clone();
+        let (start, mut selector) = (Instant::now(), create_selector(1, std::iter::empty()));
+        assert_eq!(selector.begin_dial(&peers, start + MAXIMUM_SEED_BACKOFF), None);
+        for (seconds, lead) in [(2, 0), (3, 1)] {
+            let now = start + Duration::from_secs(seconds);
+            selector.old_tip_work = Some(announcement.tip.work + lead);
+            let seed = selector.begin_dial(&peers, now).unwrap();
+            assert_eq!(selector.probed_address.as_ref(), Some(&seed));
+            assert_eq!(selector.finish_dial(&seed, Some(&announcement), &peers, u64::MAX), lead > 0);
+            assert_eq!(selector.begin_dial(&peers, now + MAXIMUM_SEED_BACKOFF / 2), None);
+        }
     }
 
     #[test]

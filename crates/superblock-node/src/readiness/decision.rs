@@ -31,6 +31,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(8);
 /// Replaces that for a listed peer while valid headers or opened blocks of a deep fork keep arriving, as on a slow link.
 const SLOW_CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
+/// The limit on all such waits together, which hostile seeds could otherwise take in turn.
+const TOTAL_SLOW_CLAIM_TIMEOUT: Duration = Duration::from_secs(300);
 /// The longest gap between two such arrivals. On a full link of 24 kbit/s, one lost packet causes a gap of over 8 s.
 const FORK_DATA_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node redials its seed each second, and a lost connect is repeated after at most 3 s.
@@ -192,8 +194,9 @@ struct Conditions {
 pub(super) struct ReadinessDecision {
     pub heavier_chains: HeavierChains,
     conditions: Conditions,
-    /// Whether the node has caught up once since its start.
-    pub has_caught_up: bool,
+    /// Whether the node has been ready since its start. A decision during a fault does not count: a clock in the past makes
+    /// every tip recent.
+    pub has_been_ready: bool,
 }
 
 impl ReadinessDecision {
@@ -216,6 +219,7 @@ impl ReadinessDecision {
         let proven_works = self.heavier_chains.list_chains(now).map(|chain| chain.tip.work);
         let proven_work = proven_works.filter(|work| !state.is_ready || is_claimed(*work)).max();
         if state.is_ready {
+            self.has_been_ready = true;
             self.conditions = Conditions { ready_time: Some(now), ..Conditions::default() };
             self.heavier_chains.reset_block_progress();
             return proven_work.map(|proven_work| Stage::CatchingUp { tip_work, proven_work });
@@ -240,12 +244,9 @@ impl ReadinessDecision {
             return stage;
         }
         let awaits_known_peers =
-            !self.has_caught_up && !state.is_tip_recent && now < connected_since + rules.minority_timeout;
-        let stage = self
-            .check_support(rules, state, now)
-            .or(check_known_peers(rules, state).filter(|_| awaits_known_peers));
-        self.has_caught_up |= stage.is_none();
-        stage
+            !self.has_been_ready && !state.is_tip_recent && now < connected_since + rules.minority_timeout;
+        self.check_support(rules, state, now)
+            .or(check_known_peers(rules, state).filter(|_| awaits_known_peers))
     }
 
     /// Gives each claim its whole wait again, and stops the miner until the node is ready.
@@ -267,10 +268,13 @@ impl ReadinessDecision {
     /// Returns the time until which the claim of `peer` delays readiness without a proof.
     fn get_claim_deadline(&mut self, peer: &PeerObservation, now: Instant) -> Instant {
         let claim_time = *self.conditions.claim_times.entry(peer.listed_key).or_insert(now);
-        let start_time = self.heavier_chains.block_time.map_or(claim_time, |time| time.max(claim_time));
+        let first_claim_time = self.conditions.claim_times.values().copied().fold(claim_time, Instant::min);
+        let [start_time, first_start_time] = [claim_time, first_claim_time]
+            .map(|time| self.heavier_chains.block_time.map_or(time, |block_time| block_time.max(time)));
+        let slow_deadline =
+            (start_time + SLOW_CLAIM_TIMEOUT).min(first_start_time + TOTAL_SLOW_CLAIM_TIMEOUT);
         let data_time = self.heavier_chains.fork_data_time.filter(|_| peer.listed_key.is_some());
-        let data_deadline =
-            data_time.map(|time| (time + FORK_DATA_TIMEOUT).min(start_time + SLOW_CLAIM_TIMEOUT));
+        let data_deadline = data_time.map(|time| (time + FORK_DATA_TIMEOUT).min(slow_deadline));
         (start_time + CLAIM_TIMEOUT).max(data_deadline.unwrap_or(start_time))
     }
 

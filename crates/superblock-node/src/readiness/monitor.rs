@@ -82,14 +82,21 @@ impl ReadinessMonitor {
         }
     }
 
-    /// Makes a node with an old tip await the peers with `keys`, which must not be seeds, until it has caught up once.
+    /// Makes a node with an old tip await the peers with `keys`, which must not be seeds, until it has been ready.
     pub fn set_known_keys(&mut self, keys: HashSet<PublicKey>) {
         self.known_keys = keys;
     }
 
-    /// Returns whether the node has caught up once since its start.
-    pub fn has_caught_up(&self) -> bool {
-        self.decision.has_caught_up
+    /// Returns whether the node has been ready since its start.
+    pub fn has_been_ready(&self) -> bool {
+        self.decision.has_been_ready
+    }
+
+    /// Returns whether the timestamp of the tip of `snapshot` is at most one maximal step behind the clock.
+    pub fn is_tip_recent(&self, snapshot: &Snapshot) -> bool {
+        let (prover, now) = (snapshot.prover(), self.context.chain.handle.clock().read_time().as_secs());
+        now.saturating_sub(prover.sealed_tip().header.timestamp)
+            <= prover.view().consensus().maximum_timestamp_step()
     }
 
     /// Decides and publishes the readiness, and returns the snapshot with the status to announce for it.
@@ -230,13 +237,11 @@ impl ReadinessMonitor {
         clock_status: ClockStatus,
     ) -> Observation {
         let (handle, tip_work) = (&self.context.chain.handle, snapshot.tip().work);
-        let tip_timestamp = snapshot.prover().sealed_tip().header.timestamp;
-        let tip_age = handle.clock().read_time().as_secs().saturating_sub(tip_timestamp);
         let kept_work = handle.lock_known_tips().kept_work.filter(|work| *work > tip_work);
         Observation {
             is_ready: snapshot.is_ready(),
             tip: snapshot.prover().into(),
-            is_tip_recent: tip_age <= snapshot.prover().view().consensus().maximum_timestamp_step(),
+            is_tip_recent: self.is_tip_recent(snapshot),
             is_dialing,
             is_awaiting_survey: clock_status == ClockStatus::AwaitingSurvey,
             kept_work,

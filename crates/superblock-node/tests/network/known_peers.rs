@@ -3,7 +3,7 @@
 use std::{net::Ipv6Addr, time::Duration};
 
 use superblock_chain::MemoryChain;
-use superblock_node::MinerConfig;
+use superblock_node::{MinerConfig, Problem};
 use superblock_wire::PeerAddress;
 use tokio::time::sleep;
 
@@ -71,4 +71,46 @@ async fn seed_whose_address_no_longer_resolves_is_dialed_at_its_last_socket() {
         (config.peers.source_ip, config.peers.is_discovery_enabled) = (Some([127, 0, 0, 1].into()), false);
     });
     assert_eq!(setup.start().await.wait_for_ready_tip().await, get_tip(&chain));
+}
+
+/// After a power cut, the clock can be in the past until NTP has set it.
+#[tokio::test]
+async fn node_awaits_its_earlier_peers_once_a_corrected_clock_shows_that_its_tip_is_old() {
+    let (old_chain, _) = create_chains();
+    let peer = TestNode::start(&old_chain, &[]).await;
+    let setup = follow_and_stop(&old_chain, &peer).await.change_config(|config| {
+        config.network.peers.clear();
+        config.clock_offset_seconds = -30 * 24 * 3600;
+    });
+    peer.stop().await;
+    let node = setup.start().await;
+    let problems = node.node.handle().problems();
+    wait_until("the tip is in the future", || problems.contains(Problem::FutureTip)).await;
+    // The first dial fails meanwhile.
+    sleep(Duration::from_millis(300)).await;
+    node.node.handle().clock().set_offset(0);
+    wait_until("the node has decided", || node.is_ready() || problems.contains(Problem::UnconfirmedTip))
+        .await;
+    assert!(!node.is_ready(), "the node vouches for an old tip, and has heard no known peer");
+}
+
+/// The seed knows no peer, as after the loss of its disk. As a miner, it would listen for only 4 s.
+#[tokio::test]
+async fn node_with_an_old_tip_and_all_its_outbound_peers_reaches_a_seed_that_has_returned() {
+    let (old_chain, chain) = create_chains();
+    // No other test takes a port of this address.
+    let seed = NodeSetup::new(&old_chain, &[])
+        .change_config(|config| config.listen_address = ([127, 0, 36, 1], 0).into());
+    let other_peer =
+        NodeSetup::new(&old_chain, &[]).change_config(|config| config.peers.is_discovery_enabled = false);
+    let (seed, other_peer) = (seed.start().await, other_peer.start().await);
+    let (seed_address, mut setup) = (seed.address().clone(), seed.stop().await);
+    let follower = NodeSetup::new(&chain, &[&seed_address]).change_config(|config| {
+        config.relayed_peers = vec![other_peer.address().clone()];
+        (config.peers.outbound_limit, config.peers.rotation_interval) = (1, 100 * TIMEOUT);
+    });
+    let _follower = follower.start().await;
+    other_peer.wait_for_chain(&chain).await;
+    setup.config.listen_address = seed_address.to_socket_address().unwrap();
+    setup.start().await.wait_for_chain(&chain).await;
 }

@@ -435,8 +435,20 @@ fn node_with_an_old_tip_awaits_the_peers_that_it_knows_once_and_for_a_bounded_ti
         let mut node = Simulation::new(&peers);
         (node.rules.seed_count, node.state.is_tip_recent) = (seed_count, is_tip_recent);
         assert_eq!(node.find_ready_second(), Some(expected));
+        assert_eq!(node.step(None), None);
         node.decision.reset_conditions();
         node.state.is_ready = false;
         assert!(node.find_ready_second().is_some_and(|seconds| seconds <= 1));
     }
+}
+
+#[test]
+fn seeds_that_drip_cheap_forks_in_turn_share_one_limit() {
+    let unready_seconds =
+        Simulation::with_claimant(PeerKind::Seed, false).list_unready_seconds(|seconds, node| {
+            node.state.peers[2] = create_seed(3 + (seconds / 50) as u8, CLAIMED_WORK, SyncStatus::Ready);
+            Some(create_headers(600, true))
+        });
+    // The seventh seed's turn starts at the limit.
+    assert_seconds(unready_seconds, 0..TOTAL_SLOW_CLAIM_TIMEOUT.as_secs() + CLAIM_SECONDS);
 }
