@@ -21,6 +21,8 @@ Only the figures of the next section were measured. These options were rejected 
   So each of the three must also fail an audit, the peer must have answered every probe meanwhile, and most peers must be passing theirs. The mark is revoked if the tips arrive after all.
   The price: a staller that also drops TCP looks like an overloaded miner, and stays *down*. Forks and stale chains are *down* too, because an honest node that lags signs the same claims.
   Wallets exclude both kinds, so only the duration and the order beyond the cap differ.
+- **A failed audit starts at 10 minutes.** With real processes, seven stallers that took turns of 2 s in 14 s made 8.4% of the syncs refuse after 20 s: each first mark of 10 s ended before that key's next turn.
+  With this rule none of 1,459 refused. The mark becomes a first one again if the tips arrive. A staller that also drops a probe still gets a second turn.
 - **A passed audit excuses no claim.** A peer could serve audits only to monitors.
 - **No exemption while blocks arrive.** The review proposed one, but on a chain with a block a second it would shield every staller. There, each false tip is overtaken within the 3 s,
   so a peer also fails once all its direct claims of 3 s were ahead and none was served. The first version of that reset the timer whenever a block arrived between a request and its reply,

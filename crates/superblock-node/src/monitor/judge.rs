@@ -503,6 +503,8 @@ impl Judge {
         if !has_passed && is_counted && peer.silence_time < claim.earliest_time {
             peer.unserved_tips.retain(|(_, time)| now < *time + FAULTY_PERIOD);
             peer.unserved_tips.push((claim.tip, now));
+            // With a first mark of 10 s, stallers that take turns would each get a second turn.
+            peer.history.mark_down(Cause::UnservedClaim, Severity::Concealed, now);
             if peer.unserved_tips.len() >= FAULTY_CLAIM_COUNT {
                 peer.history.mark_faulty(now);
             }

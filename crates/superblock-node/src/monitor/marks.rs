@@ -74,7 +74,7 @@ pub(super) enum Severity {
     /// Most peers fail too, so the cause is the network or the monitor. A new mark is a first one, and counts as no repeat.
     Widespread,
     Ordinary,
-    /// Only wallets have seen it. They draw no marked key, so nothing would renew a short mark.
+    /// Only wallets have seen it, or the peer has failed an audit and can stop at will. Nothing would renew a short mark.
     Concealed,
 }
 
@@ -198,8 +198,12 @@ impl MarkHistory {
         self.faulty.record_offence(&FAULTY_RULES, Cause::UnservedClaim, Severity::Ordinary, now);
     }
 
-    /// Removes a *faulty* mark whose evidence has turned out to be wrong.
+    /// Removes a *faulty* mark whose failed audits have turned out to be wrong, and makes their *down* mark a first one.
     pub fn revoke_faulty_mark(&mut self) {
+        if let Some(mark) = self.down.mark.as_mut().filter(|mark| mark.cause == Cause::UnservedClaim) {
+            mark.until = mark.until.saturating_sub(mark.duration) + FIRST_DOWN_DURATION;
+            (mark.duration, self.down.count) = (FIRST_DOWN_DURATION, self.down.count.min(1));
+        }
         self.faulty.count = self.faulty.count.saturating_sub(self.faulty.mark.take().is_some().into());
     }
 

@@ -431,6 +431,16 @@ fn staller_becomes_faulty_across_a_restart_and_a_list_and_a_repeat_doubles_that(
 }
 
 #[test]
+fn one_turn_of_stalling_is_marked_beyond_the_turns_of_all_other_stallers() {
+    let mut simulation = Simulation::start(0);
+    simulation.run(20, 1, &|request| match request.elapsed.as_secs() < 2 || request.path == Path::Audit {
+        true => stall(request),
+        false => answer_honestly(request),
+    });
+    assert_eq!(simulation.get_remaining_seconds() / 60, 9);
+}
+
+#[test]
 fn no_crash_overload_or_lagging_monitor_makes_a_key_faulty() {
     let cases: [(&str, usize, Strategy); _] = [
         ("a miner that crashes after each block", 1, &|request| {
