@@ -12,6 +12,7 @@ from superblock_verifier.consensus import Network
 
 from .client_checks import check_clients
 from .evidence import Evidence, Report
+from .monitor_checks import check_floor
 from .node_checks import check_nodes
 from .payment_checks import check_payments
 from .records import Json, read_records
@@ -21,6 +22,7 @@ def check_run(records: Iterable[Json], network_path: Path, history_url: str, clo
     evidence, report = Evidence(records, Network.read_file(network_path), history_url, clock_tolerance), Report()
     check_nodes(evidence, report)
     check_clients(evidence, report, tomllib.loads(network_path.read_text(encoding="utf-8-sig")))
+    check_floor(evidence, report)
     check_payments(evidence, report)
     return report
 

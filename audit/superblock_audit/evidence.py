@@ -13,6 +13,7 @@ from .records import Json
 from .relayed_claims import add_relayed_traffic
 
 TIP_MESSAGES = ("started", "tip_changed", "status_changed")
+MONITOR_MESSAGES = ("monitor_status_changed", "peer_marked", "peer_cleared")
 MAXIMUM_PROBE_GAP_SECONDS = 1.5
 
 
@@ -33,6 +34,8 @@ class Evidence:
         self.tip_events: dict[str, list[Json]] = defaultdict(list)
         self._faults: dict[str, list[Json]] = defaultdict(list)
         for event in self.records["event"]:
+            if event["message"] in MONITOR_MESSAGES:
+                continue
             self.events[event["node"]].append(event)
             if "hash" not in event:
                 self._faults[event["node"]].append(event)
@@ -69,6 +72,13 @@ class Evidence:
         """Returns whether a fault was injected into `node` during `call`, or it had unrepaired damage."""
         has_fault = any(call["start"] <= fault["time"] <= call["end"] for fault in self._faults[node])
         return has_fault or self.find_damage(node, call["start"]) is not None
+
+    def is_dead(self, node: str, call: Json) -> bool:
+        """Returns whether `node` was killed before `call`, and did not start again until its end."""
+        events = (event for event in reversed(self.events[node]) if event["message"] in ("kill", "started"))
+        last_event = next((event for event in events if event["time"] <= call["end"] + self.clock_tolerance), None)
+        start = call["start"] - self.clock_tolerance
+        return last_event is not None and last_event["message"] == "kill" and last_event["time"] < start
 
     def is_reachable(self, node: str, call: Json) -> bool:
         """Returns whether `node` answered the probes of the machine of `call` throughout."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from .evidence import Evidence, Report
 from .records import Json, get_key
@@ -130,16 +131,20 @@ def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
     return contacts
 
 
+def has_work_of(evidence: Evidence, tip: Json, real_work: int, other_tip: Json) -> bool:
+    """Returns whether the adopted `tip` has the work of `other_tip`, or is its ancestor at most k deep."""
+    tree = evidence.tree
+    block = tree.find_block(other_tip)
+    is_near = other_tip["height"] - tip["height"] <= evidence.network.k
+    return real_work >= int(other_tip["work"]) or bool(
+        block and is_near and tree.contains_block(block, tree.find_block(tip))
+    )
+
+
 def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work: int) -> None:
-    tree, sync, contacts = evidence.tree, call["sync"], list_contacts(evidence, call)
-    tip = tree.find_block(sync["tip"])
+    sync, contacts = call["sync"], list_contacts(evidence, call)
+    tip, has_work = evidence.tree.find_block(sync["tip"]), partial(has_work_of, evidence, sync["tip"], real_work)
     claims = {get_key(peer["peer"]): peer["tip"] for peer in sync["peers"]}
-
-    def has_work_of(peer_tip: Json) -> bool:
-        block = tree.find_block(peer_tip)
-        is_near = block and peer_tip["height"] - sync["tip"]["height"] <= evidence.network.k
-        return real_work >= int(peer_tip["work"]) or bool(block and is_near and tree.contains_block(block, tip))
-
     report.check_promise("eight_peers_are_asked", len(contacts) >= min(8, len(call["links"])), call)
     check_windows(evidence, report, call)
     overruled_nodes, has_heavier_peer = [], False
@@ -148,8 +153,8 @@ def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work
         if not states:
             continue
         # The client's report can raise the node's work, but not lower it.
-        is_kept = any(map(has_work_of, states)) and all(
-            map(has_work_of, filter(None, [claims.get(node), *contact.delivered_tips]))
+        is_kept = any(map(has_work, states)) and all(
+            map(has_work, filter(None, [claims.get(node), *contact.delivered_tips]))
         )
         is_probed = contact.is_intact and evidence.is_reachable(node, call) and not evidence.is_impaired(node, call)
         if is_answering := contact.is_in_time or is_probed:

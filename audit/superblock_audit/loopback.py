@@ -65,6 +65,7 @@ class HonestNode:
         self._process: subprocess.Popen[bytes] | None = None
 
     def start_process(self, is_mining: bool = True) -> None:
+        is_mining = is_mining and self.description["role"] == "honest"
         mining_flags = ["--mine", "--mining-interval", self._mining_interval] if is_mining else []
         with self.log_path.open("a") as log:
             command = [*self.description["command"], "--json", f"--event-log={self.event_path}", *mining_flags]
@@ -111,14 +112,14 @@ class HonestNode:
 
 class LoopbackRun:
     def __init__(self, executable: Path, directory: Path, stack: ExitStack, flags: list[str], interval: str) -> None:
-        """Starts a devnet with `flags`, each of whose honest nodes mines a block per `interval`."""
+        """Starts a devnet with `flags`, each of whose honest peers mines a block per `interval`."""
         self._executable, self._directory, self._stack = executable, directory, stack
         self.network_path, self.record_path = directory / "network.toml", directory / "record.jsonl"
         directory.mkdir(parents=True)
         self._start_command("devnet", "--directory", str(directory), "--no-mine", *flags)
         wait_until((directory / "devnet.json").exists, "devnet.json")
         self._descriptions = json.loads((directory / "devnet.json").read_text())["nodes"]
-        self.nodes = [HonestNode(node, interval) for node in self._descriptions if node["role"] == "honest"]
+        self.nodes = [HonestNode(node, interval) for node in self._descriptions if node["role"] != "hostile"]
         self._wait_for_agreement()
         for node in self.nodes:
             os.kill(node.description["pid"], signal.SIGKILL)

@@ -6,12 +6,14 @@ import hashlib
 import itertools
 import json
 import random
+import re
 import shutil
 import signal
 import subprocess
 import tempfile
 import threading
 import time
+import tomllib
 import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -64,8 +66,18 @@ def run_process(command: list[str], timeout: float) -> Json:
     return fields | {"end": time.time()}
 
 
+async def run_with_roles(command: list[str], relays: list[Relay], network_text: str, network_path: Path) -> Json:
+    """Runs `command` with a copy of `network_text` at `network_path`, in which `relays` replace their nodes."""
+    async with AsyncExitStack() as stack:
+        for relay in relays:
+            address = await relay.start_listening(stack)
+            network_text = re.sub(f"{get_key(address)}[^\"']*", address, network_text)
+        network_path.write_text(network_text)
+        return await asyncio.to_thread(run_process, [*command, f"--network={network_path}"], PROCESS_TIMEOUT_SECONDS)
+
+
 async def run_with_relays(command: list[str], relays: list[Relay], timeout: float) -> Json:
-    """Runs `command` with `relays` as its peers."""
+    """Runs `command` with `relays` as its peers, and without monitors."""
     async with AsyncExitStack() as stack:
         flags = [f"--peer={await relay.start_listening(stack)}" for relay in relays]
         return await asyncio.to_thread(run_process, command + flags, timeout)
@@ -79,7 +91,7 @@ class Recorder:
         self._output = output
         self._lock = threading.Lock()
         self._relay_loop = asyncio.new_event_loop()
-        self._relay_loop.set_default_executor(ThreadPoolExecutor(settings.wallet_count))
+        self._relay_loop.set_default_executor(ThreadPoolExecutor(2 * settings.wallet_count))
         self._id = uuid.uuid4().hex[:8]
         self._honest = [node for node in settings.nodes if node["role"] == "honest"]
         self._hostile = [node for node in settings.nodes if node["role"] == "hostile"]
@@ -98,6 +110,9 @@ class Recorder:
             tasks += [partial(self._probe_node, node) for node in self._settings.nodes]
             first_wallet_index = len(tasks)
             tasks += [partial(self._run_wallet, index, Path(directory)) for index in range(self._settings.wallet_count)]
+            if any(node["role"] == "monitor" for node in self._settings.nodes):
+                paths = (Path(directory, f"network-{index}.toml") for index in range(self._settings.wallet_count)[::4])
+                tasks += [partial(self._run_monitored_wallet, path) for path in paths]
             with closing(self._relay_loop), ThreadPoolExecutor(len(tasks) + 1) as pool:
                 pool.submit(self._relay_loop.run_forever)
                 futures = [pool.submit(task) for task in tasks]
@@ -192,6 +207,18 @@ class Recorder:
                 shutil.copy(random.choice(self._settings.offline_states), directory / wallet)
             self._call_client(directory / wallet, relays, kind, origin)
 
+    def _run_monitored_wallet(self, network_path: Path) -> None:
+        """Syncs new wallets with the whole list and its monitors."""
+        text = self._settings.network_path.read_text(encoding="utf-8-sig")
+        network = tomllib.loads(text)
+        monitors = sorted(set(map(get_key, network["roles"]["monitors"])))
+        while not self.stop_event.wait(random.uniform(0, 2)):
+            relays = [Relay(peer, LinkFault()) for peer in network["peers"]]
+            sync = run_with_roles([str(self._settings.executable), "sync", "--json"], relays, text, network_path)
+            fields = asyncio.run_coroutine_threadsafe(sync, self._relay_loop).result()
+            fields |= {"sync": json.loads(fields.pop("stdout") or "{}"), "monitors": monitors}
+            self._write_record("monitored_call", links=[relay.create_record() for relay in relays], **fields)
+
     def _run_command(
         self, arguments: list[str], state_path: Path, relays: list[Relay], kill_probability: float
     ) -> tuple[Json, Json]:
@@ -209,7 +236,7 @@ class Recorder:
         """All links have the same fault, so that a send can also fail before or after its transaction has left."""
         body, path, fault = f"send {uuid.uuid4()}", state_path.with_suffix(".transaction"), random.choice(SEND_FAULTS)
         path.write_bytes(encode_payment(body, SEND_BYTES))
-        relays = [Relay(node["peer"], fault) for node in self._settings.nodes]
+        relays = [Relay(node["peer"], fault) for node in self._honest + self._hostile]
         arguments = ["send", f"--file={path}", "--first-attempt", "--timeout=6s"]
         fields, result = self._run_command(arguments, state_path, relays, 0.2)
         self._write_record("send", body=body, result=result, **fields)

@@ -14,6 +14,7 @@ MAXIMUM_PACKET_BYTES = 65_536
 DATAGRAM_CHANNEL = 0
 # A datagram starts with its type and its tag.
 HEADER_BYTES = 9
+CLAIM_REQUEST = 0x11
 RELAY_REQUEST = 0x14
 CLAIM_REPLY = 0x91
 KNOWN_TIPS_REPLY = 0x94
@@ -60,6 +61,7 @@ class Relay:
         self._claim_datagrams: list[tuple[float, str]] = []
         self._relay_headers: set[bytes] = set()
         self._reply_count = 0
+        self._has_claim_request = False
         self._stream_numbers = itertools.count(DATAGRAM_CHANNEL + 1)
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -85,6 +87,7 @@ class Relay:
             "signing_key": self._keys[64:],
             "is_intact": self._fault == LinkFault(),
             "is_cut": self._reply_count > self._fault.reply_limit,
+            "has_claim_request": self._has_claim_request,
             "packets": self._packets,
             "relay_datagrams": self._recorded_datagrams,
             "claim_datagrams": self._claim_datagrams,
@@ -98,6 +101,7 @@ class Relay:
     def _record_packet(self, event: str, channel: int, data: bytes = b"") -> None:
         self._packets.append((time.time(), event, len(data), channel))
         if channel == DATAGRAM_CHANNEL:
+            self._has_claim_request |= event == "request" and data[0] == CLAIM_REQUEST
             is_relay_request = event == "request" and data[0] == RELAY_REQUEST
             if is_relay_request:
                 self._relay_headers.add(bytes([DATA_REPLY]) + data[1:HEADER_BYTES])
