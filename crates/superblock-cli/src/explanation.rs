@@ -39,6 +39,11 @@ impl Display for SyncExplanation<'_> {
         for group in peers.chunk_by(|first, second| is_same_case(first, second)) {
             write_group(formatter, group, self.0.result.as_ref().ok())?;
         }
+        if !self.0.excluded_peers.is_empty() {
+            let count = format_count(self.0.excluded_peers.len() as u64, "peer");
+            writeln!(formatter, "Excluded: {count}, which most monitors mark as down or faulty")?;
+            self.0.excluded_peers.iter().try_for_each(|key| writeln!(formatter, "  key      {key}"))?;
+        }
         SyncResultText(self.0).fmt(formatter)
     }
 }
@@ -139,6 +144,10 @@ impl Display for SyncResultText<'_> {
                 let message = report.describe_refusal().unwrap_or_default();
                 writeln!(formatter, "Cannot decide ({}): {message}. {advice}", reason.get_code())?;
             }
+        }
+        if report.is_attested {
+            let count = format_count(report.excluded_peers.len() as u64, "peer");
+            writeln!(formatter, "  attested by most monitors, whose marks excluded {count}")?;
         }
         report.sends.iter().try_for_each(|send| writeln!(formatter, "{}", describe_send(send)))?;
         writeln!(

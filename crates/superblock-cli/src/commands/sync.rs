@@ -48,7 +48,7 @@ pub(super) struct ClientArguments {
     /// The network file.
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// A peer, as key@host:port. If given, these replace the network file's address book.
+    /// A peer, as key@host:port. If given, these replace the network file's peers, monitors and entries.
     #[arg(long = "peer", value_name = "PEER")]
     peers: Vec<PeerAddress>,
     /// Keeps the verified chain between runs, so that a sync is smaller and reports reorgs. Also keeps sent

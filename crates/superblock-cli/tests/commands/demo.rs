@@ -11,6 +11,18 @@ fn every_phone_adopts_the_honest_tip_and_no_file_remains() {
     for phone in ["new", "returning", "one_honest_peer"] {
         assert_eq!(syncs[phone]["tip"], report["honest_tip"], "{phone}");
     }
+    for phone in ["new", "returning"] {
+        assert!(
+            syncs[phone]["excluded_peers"].as_array().unwrap().contains(&report["staller"]),
+            "{}",
+            syncs[phone]
+        );
+    }
+    let refusal = &report["dead_honest_peer"];
+    assert!(
+        ["below_attested_work", "unattested"].contains(&refusal["reason"].as_str().unwrap()),
+        "{refusal}"
+    );
     assert_eq!(syncs["returning"]["previous_tip"]["height"], 20_000 - 4320);
     let peers = syncs["one_honest_peer"]["peers"].as_array().unwrap();
     let hostile_peers: Vec<_> = peers.iter().filter(|peer| peer["outcome"] == "lighter").collect();

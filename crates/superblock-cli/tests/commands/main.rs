@@ -19,6 +19,7 @@ mod list_network;
 mod lost_locks;
 mod machine_faults;
 mod manual;
+mod monitor_scenarios;
 mod node;
 mod node_floods;
 mod node_operations;

@@ -9,11 +9,11 @@ use superblock_testkit::adversary::Strategy;
 use crate::support::Workspace;
 
 /// Runs a shipped scenario with a short chain and a tenth of its load. Its `[expect]` table applies.
-fn run_small_version(name: &str, block_count: u64) -> Value {
+pub fn run_small_version(name: &str, block_count: u64) -> Value {
     run_shipped_scenario(name, block_count, 0.1)
 }
 
-fn run_shipped_scenario(name: &str, block_count: u64, load_factor: f64) -> Value {
+pub fn run_shipped_scenario(name: &str, block_count: u64, load_factor: f64) -> Value {
     run_scenario_text(
         &read_shipped_scenario(name),
         &format!("--blocks {block_count} --load-factor {load_factor}"),

@@ -8,12 +8,13 @@ use superblock_client_core::sync::SyncOptions;
 use super::{Devnet, Role};
 
 impl Devnet {
-    /// Syncs a new client with only the hostile nodes, and returns the lighter tip that it adopts.
+    /// Syncs a new client without monitors and with only the running hostile nodes, and returns the lighter tip that it adopts.
     ///
     /// # Errors
     /// Fails if it adopts none. The fork would then lose without any honest peer, so its loss shows nothing.
     pub fn check_unopposed_fork(&self) -> anyhow::Result<BlockReference> {
-        let hostile_nodes = self.nodes.iter().filter(|node| node.role == Role::Hostile);
+        let hostile_nodes =
+            self.nodes.iter().filter(|node| node.role == Role::Hostile && node.get_pid().is_some());
         let peers = hostile_nodes.map(|node| node.peer_address().clone()).collect();
         let client =
             Client::new(self.network.clone(), None, ClientOptions { peers, ..ClientOptions::default() })?;

@@ -13,6 +13,7 @@ mod process_group;
 
 use std::{
     fs::{self, File, TryLockError},
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -320,6 +321,25 @@ impl Devnet {
                     tracing::warn!("monitor {index} is not ready after {ATTESTATION_TIMEOUT:?}");
                     break;
                 }
+                interrupt.sleep(ATTESTATION_POLL_INTERVAL)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until every honest monitor marks each of the nodes with `indexes`, but at most for `timeout`.
+    pub fn wait_for_marks(
+        &self,
+        indexes: Range<usize>,
+        timeout: Duration,
+        interrupt: &Interrupt,
+    ) -> anyhow::Result<()> {
+        let (deadline, addresses) = (Instant::now() + timeout, self.list_addresses(indexes));
+        let has_marks = |status: MonitorStatus| {
+            status.peers.iter().all(|peer| peer.status != "healthy" || !addresses.contains(&peer.peer))
+        };
+        for node in self.nodes.iter().filter(|node| node.role == Role::Monitor) {
+            while Instant::now() < deadline && !node.fetch_marks().is_ok_and(has_marks) {
                 interrupt.sleep(ATTESTATION_POLL_INTERVAL)?;
             }
         }

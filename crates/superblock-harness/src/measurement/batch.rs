@@ -1,4 +1,4 @@
-//! One devnet with seven forks, each served by seven nodes, and all the syncs against it.
+//! One devnet whose seven hostile peers serve one fork or seven, and all the syncs against it.
 
 use std::{sync::Arc, thread};
 
@@ -14,15 +14,18 @@ use superblock_testkit::{
     client_state::OFFLINE_BLOCK_COUNT,
     interrupt::Interrupt,
 };
-use superblock_wire::PeerAddress;
+use superblock_wire::{PeerAddress, Roles};
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    HONEST_COUNT, HOSTILE_COUNT, START_INTERVAL,
+    HONEST_COUNT, HOSTILE_COUNT, MARK_TIMEOUT, START_INTERVAL,
     client_memory::measure_client_memory,
     trial::{Condition, HostileSet, Trial, TrialResult},
 };
-use crate::devnet::{Devnet, DevnetOptions};
+use crate::devnet::{Devnet, DevnetNode, DevnetOptions};
+
+/// The syncs of a batch for each condition and kind of client.
+const REPEAT_COUNT: usize = 7;
 
 pub(super) struct BatchResult {
     pub strategy: Strategy,
@@ -38,69 +41,62 @@ struct HostileStatus {
     responsiveness: Responsiveness,
 }
 
-pub(super) fn run_batch(options: &DevnetOptions, interrupt: &Interrupt) -> anyhow::Result<BatchResult> {
+pub(super) fn run_batch(
+    options: &DevnetOptions,
+    fork_count: usize,
+    interrupt: &Interrupt,
+) -> anyhow::Result<BatchResult> {
     let devnet = Devnet::start(options, interrupt)?;
-    let hostile_sets = list_hostile_sets(&devnet, options)?;
-    let trials = list_trials(&devnet, &hostile_sets, options.adversaries[0].seed)?;
-    let honest_peer = devnet.nodes[0].peer_address();
+    devnet.wait_for_marks(HONEST_COUNT..HONEST_COUNT + HOSTILE_COUNT, MARK_TIMEOUT, interrupt)?;
+    let hostile = Arc::new(describe_hostile_peers(&devnet, options, fork_count)?);
+    let trials = list_trials(&devnet, &hostile, options.adversaries[0].seed)?;
     thread::scope(|scope| {
-        let memory_threads: Vec<_> = hostile_sets
-            .iter()
-            .map(|set| {
-                let (peers, network_path) =
-                    (set.peers.iter().chain([honest_peer]), devnet.get_network_path());
-                scope.spawn(move || measure_client_memory(&options.executable, &network_path, peers))
-            })
-            .collect();
+        let (peers, network_path) =
+            (hostile.peers.iter().chain([devnet.nodes[0].peer_address()]), devnet.get_network_path());
+        let memory_thread =
+            scope.spawn(move || measure_client_memory(&options.executable, &network_path, peers));
         let trials = tokio::runtime::Runtime::new()?.block_on(run_trials(trials));
-        let peak_memory =
-            memory_threads.into_iter().map(|thread| thread.join().expect("the thread does not panic"));
-        let peak_memory_bytes =
-            peak_memory.collect::<anyhow::Result<Vec<_>>>()?.into_iter().max().unwrap_or(0);
+        let peak_memory_bytes = memory_thread.join().expect("the thread does not panic")?;
         interrupt.check()?;
         Ok(BatchResult { strategy: options.adversaries[0].strategy, trials, peak_memory_bytes })
     })
 }
 
-/// Returns the nodes of each fork, and as many sets with one node of every fork.
-fn list_hostile_sets(devnet: &Devnet, options: &DevnetOptions) -> anyhow::Result<Vec<Arc<HostileSet>>> {
-    let forks: Vec<_> = devnet.nodes[HONEST_COUNT..].chunks(HOSTILE_COUNT).collect();
-    let has_close_race = options.adversaries[0].strategy == Strategy::CloseRace;
-    let mut sets = Vec::new();
-    for (nodes, adversary) in forks.iter().zip(options.adversaries.iter().step_by(HOSTILE_COUNT)) {
-        let status: HostileStatus = serde_json::from_slice(&nodes[0].fetch_body("/v1/status")?)?;
-        sets.push(Arc::new(HostileSet {
-            peers: nodes.iter().map(|node| node.peer_address().clone()).collect(),
-            fork_count: 1,
-            is_adoptable: status.strategy.has_adoptable_fork()
-                && (adversary.has_forged_ancestors, adversary.fault, adversary.datagram_fault)
-                    == (Some(false), Some(Fault::None), None),
-            responsiveness: status.responsiveness,
-            has_close_race,
-            description: format!("{} with seed {} ({})", status.strategy, adversary.seed, status.variant),
-        }));
-    }
-    let responsiveness = sets.iter().map(|set| set.responsiveness).max().expect("a batch has forks");
-    sets.extend((0..HOSTILE_COUNT).map(|index| {
-        Arc::new(HostileSet {
-            peers: forks.iter().map(|nodes| nodes[index].peer_address().clone()).collect(),
-            fork_count: HOSTILE_COUNT,
-            is_adoptable: false,
-            responsiveness,
-            has_close_race,
-            description: format!("{HOSTILE_COUNT} forks from seed {}", options.adversaries[0].seed),
-        })
-    }));
-    Ok(sets)
+fn describe_hostile_peers(
+    devnet: &Devnet,
+    options: &DevnetOptions,
+    fork_count: usize,
+) -> anyhow::Result<HostileSet> {
+    let (indexes, adversary) = (HONEST_COUNT..HONEST_COUNT + HOSTILE_COUNT, &options.adversaries[0]);
+    let fetch_status = |node: &DevnetNode| Ok(serde_json::from_slice(&node.fetch_body("/v1/status")?)?);
+    let statuses = devnet.nodes[indexes.clone()]
+        .iter()
+        .map(fetch_status)
+        .collect::<anyhow::Result<Vec<HostileStatus>>>()?;
+    let HostileStatus { strategy, variant, .. } = &statuses[0];
+    Ok(HostileSet {
+        peers: devnet.list_addresses(indexes),
+        fork_count,
+        is_adoptable: fork_count == 1
+            && strategy.has_adoptable_fork()
+            && (adversary.has_forged_ancestors, adversary.fault, adversary.datagram_fault)
+                == (Some(false), Some(Fault::None), None),
+        responsiveness: statuses.iter().map(|status| status.responsiveness).max().expect("a batch has forks"),
+        has_close_race: adversary.strategy == Strategy::CloseRace,
+        description: match fork_count {
+            1 => format!("{strategy} with seed {} ({variant})", adversary.seed),
+            _ => format!("{fork_count} forks from seed {}", adversary.seed),
+        },
+    })
 }
 
-fn list_trials(devnet: &Devnet, hostile_sets: &[Arc<HostileSet>], seed: u64) -> anyhow::Result<Vec<Trial>> {
+fn list_trials(devnet: &Devnet, hostile: &Arc<HostileSet>, seed: u64) -> anyhow::Result<Vec<Trial>> {
     let honest = Arc::new(Prover::new(StoreView::open(devnet.nodes[0].get_data_directory())?)?);
     let earlier = build_branch(&honest, honest.tip().height.saturating_sub(OFFLINE_BLOCK_COUNT), 0, 0);
     let mut honest_peers: Vec<PeerAddress> = devnet.network.peers[..HONEST_COUNT].to_vec();
     let mut random = Pcg64Mcg::seed_from_u64(seed);
     let mut trials = Vec::new();
-    for hostile in hostile_sets {
+    for _ in 0..REPEAT_COUNT {
         for &condition in Condition::VARIANTS {
             // Every hostile chain has less real work than the honest tip.
             let stored = if condition == Condition::NoHonestPeer { &honest } else { &earlier };
@@ -109,6 +105,11 @@ fn list_trials(devnet: &Devnet, hostile_sets: &[Arc<HostileSet>], seed: u64) -> 
                 trials.push(Trial {
                     condition,
                     candidates: condition.draw_candidates(&hostile.peers, &honest_peers, &mut random),
+                    roles: if condition == Condition::NoHonestPeer {
+                        Roles::default()
+                    } else {
+                        devnet.network.roles.clone()
+                    },
                     hostile: hostile.clone(),
                     honest: honest.clone(),
                     minimum_work: devnet.network.minimum_work,

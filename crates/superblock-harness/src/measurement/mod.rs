@@ -25,12 +25,15 @@ use superblock_testkit::{
 };
 
 pub use self::report::MeasurementReport;
-use crate::devnet::DevnetOptions;
+use crate::devnet::{DevnetOptions, RoleOptions};
 
-/// The hostile peers in a client's address book, and the forks of one batch.
+/// The hostile peers in a client's address book.
 const HOSTILE_COUNT: usize = 7;
 /// The honest peers in a client's address book.
-const HONEST_COUNT: usize = 13;
+const HONEST_COUNT: usize = 17;
+const MONITOR_COUNT: usize = 3;
+/// The syncs start once every hostile peer is marked, or this long after the monitors attest.
+const MARK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time between two starts, so that the clients do not queue for one core.
 const START_INTERVAL: Duration = Duration::from_millis(15);
 /// The hostile nodes against which phones also sync repeatedly.
@@ -50,8 +53,8 @@ pub struct MeasurementOptions {
     pub history_directory: Option<PathBuf>,
     /// The strategies to measure.
     pub strategies: Vec<Strategy>,
-    /// The batches per strategy. Each has seven new forks, which in turn answer, go silent, drip
-    /// or have datagram faults.
+    /// The batches per strategy. Their hostile peers in turn answer, go silent, drip or have datagram
+    /// faults. They serve seven new forks in four batches, and one in the next four.
     pub batch_count: u64,
     /// The batches that run at once.
     pub job_count: usize,
@@ -115,15 +118,18 @@ pub fn measure_adversaries(
     let describe_devnet = |directory: &Path, adversaries: Vec<AdversaryOptions>| DevnetOptions {
         history_directory: Some(get_history_directory(adversaries[0].strategy)),
         adversaries,
+        monitors: RoleOptions::new(MONITOR_COUNT),
         ..DevnetOptions::new(&options.executable, directory, options.history.clone(), HONEST_COUNT)
     };
     let run_batch = |(strategy, index): (Strategy, u64)| {
         let first_seed = options.history.seed.wrapping_add(index * HOSTILE_COUNT as u64);
-        let forks = (0..HOSTILE_COUNT as u64)
+        let fork_count = if index % 8 < 4 { HOSTILE_COUNT } else { 1 };
+        let forks = (0..fork_count as u64)
             .map(|offset| choose_fork(strategy, first_seed.wrapping_add(offset), index));
         let devnet_directory = tempfile::tempdir_in(directory)?;
-        let adversaries = forks.flat_map(|fork| fork.list_for_shared_fork(HOSTILE_COUNT)).collect();
-        batch::run_batch(&describe_devnet(devnet_directory.path(), adversaries), interrupt)
+        let adversaries =
+            forks.flat_map(|fork| fork.list_for_shared_fork(HOSTILE_COUNT / fork_count)).collect();
+        batch::run_batch(&describe_devnet(devnet_directory.path(), adversaries), fork_count, interrupt)
             .inspect(|_| progress_bar.inc(1))
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;

@@ -1,4 +1,4 @@
-//! Wallets that sync several times against 7 hostile nodes of 20, while the honest chain grows.
+//! Wallets that sync several times against 7 hostile peers of 24, while the honest chain grows.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use superblock_testkit::{
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
-    START_INTERVAL,
+    HONEST_COUNT, HOSTILE_COUNT, MARK_TIMEOUT, START_INTERVAL,
     summary::Summary,
     trial::{Condition, Sample, TrialOutcome},
 };
@@ -32,6 +32,7 @@ pub(super) fn measure_repeated_syncs(
 ) -> anyhow::Result<Vec<Summary>> {
     let options = DevnetOptions { mining_interval: Some(BLOCK_INTERVAL), ..options };
     let devnet = Devnet::start(&options, interrupt)?;
+    devnet.wait_for_marks(HONEST_COUNT..HONEST_COUNT + HOSTILE_COUNT, MARK_TIMEOUT, interrupt)?;
     let open_honest_chain = || StoreView::open(devnet.nodes[0].get_data_directory());
     let (first_tip, state_path) = (open_honest_chain()?.read_tip()?.header, options.directory.join("state"));
     write_client_state(
@@ -46,9 +47,7 @@ pub(super) fn measure_repeated_syncs(
         std::fs::copy(&state_path, &phone_path)?;
         let link = Link::new(Condition::RandomPeers.get_link_profile(), index);
         let environment = link.create_environment(&Environment::default(), |_| Duration::ZERO);
-        let sync =
-            SyncOptions { supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT, ..SyncOptions::default() };
-        let options = ClientOptions { environment, sync, ..ClientOptions::default() };
+        let options = ClientOptions { environment, ..ClientOptions::default() };
         let client = Client::new(devnet.network.clone(), Some(&phone_path), options)?;
         tasks.spawn_on(sync_repeatedly(client, START_INTERVAL * index as u32), runtime.handle());
     }

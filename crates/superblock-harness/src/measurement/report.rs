@@ -16,14 +16,14 @@ use super::{
     trial::{Condition, Sample, TrialOutcome, TrialResult},
 };
 
-// The header and byte targets apply to a list of 20 on a link with a round trip of 100 ms.
+// The header and byte targets apply to a list of 24 on a link with a round trip of 100 ms.
 const HEADER_TARGET: usize = 750;
 const ONE_FORK_BYTE_TARGET: u64 = 100_000;
 const SEVEN_FORK_BYTE_TARGET: u64 = 250_000;
 const NO_HONEST_PEER_TIME_TARGET: Duration = Duration::from_secs(20);
 const MEMORY_BYTE_TARGET: u64 = 16_000_000;
 
-/// Returns the longest sync with a list of 20 on a link with a round trip of 100 ms.
+/// Returns the longest sync with a list of 24 on a link with a round trip of 100 ms.
 fn get_time_target(responsiveness: Responsiveness) -> Duration {
     Duration::from_millis(match responsiveness {
         Responsiveness::Answering => 1500,
@@ -47,7 +47,7 @@ pub(super) enum Target {
 
 #[derive(Debug, Default, Serialize)]
 struct StrategyReport {
-    /// The syncs with a list of 20 on the fast link.
+    /// The syncs with a list of 24 on the fast link.
     full_list: BTreeMap<Responsiveness, Summary>,
     by_condition: BTreeMap<Condition, Summary>,
     maximum_memory_bytes: u64,
@@ -132,7 +132,7 @@ fn is_trial_outcome_allowed(
         TrialOutcome::OtherTip => !has_honest_peer && !is_returning,
         TrialOutcome::UnverifiableTip | TrialOutcome::Refused(UndecidedReason::Deadline) => false,
         TrialOutcome::Refused(UndecidedReason::CloseRace { .. }) if hostile.has_close_race => true,
-        // Silence refutes nothing, and a short list has too few supporters to overrule it.
+        // Silence refutes nothing, and marks exclude no peer of a short list.
         TrialOutcome::Refused(_) => {
             !has_honest_peer
                 || (!condition.has_full_list() && hostile.responsiveness != Responsiveness::Answering)

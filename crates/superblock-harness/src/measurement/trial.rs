@@ -15,7 +15,7 @@ use superblock_testkit::{
     adversary::Responsiveness,
     link::{Link, LinkProfile},
 };
-use superblock_wire::PeerAddress;
+use superblock_wire::{PeerAddress, Roles};
 
 const LATE_REPLY_DELAY: Duration = Duration::from_secs(2);
 
@@ -26,9 +26,9 @@ const LATE_REPLY_DELAY: Duration = Duration::from_secs(2);
 #[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
 pub(super) enum Condition {
-    /// All 20 peers, in random order.
+    /// All 24 peers, in random order.
     RandomPeers,
-    /// All 20 peers, with exactly one honest peer among the first 8.
+    /// All 24 peers, with exactly one honest peer among the first 8.
     OneHonestPeer,
     /// The same on a link with 400 ms, 400 kbit/s and 2% loss.
     SlowLink,
@@ -36,7 +36,7 @@ pub(super) enum Condition {
     ShortList,
     /// Only 8 peers; the honest one's round trip is 2 s longer.
     LateReply,
-    /// Only the hostile peers. A returning client has stored the honest tip.
+    /// Only the hostile peers, and no monitors. A returning client has stored the honest tip.
     NoHonestPeer,
 }
 
@@ -96,6 +96,7 @@ pub(super) struct HostileSet {
 pub(super) struct Trial {
     pub condition: Condition,
     pub candidates: Vec<PeerAddress>,
+    pub roles: Roles,
     pub hostile: Arc<HostileSet>,
     pub honest: Arc<Prover>,
     pub minimum_work: Work,
@@ -124,13 +125,10 @@ pub(super) struct TrialResult {
 impl Trial {
     pub async fn run_sync(self) -> TrialResult {
         let consensus = self.honest.view().consensus();
-        let options = SyncOptions {
-            minimum_work: self.minimum_work,
-            supporter_count: SyncOptions::MINIMUM_SUPPORTER_COUNT,
-            ..SyncOptions::default()
-        };
+        let options = SyncOptions { minimum_work: self.minimum_work, ..SyncOptions::default() };
         let peer_count = options.peer_count;
-        let mut session = Session::new(consensus, &self.candidates, self.create_environment());
+        let mut session =
+            Session::new(consensus, &self.candidates, self.create_environment()).with_roles(&self.roles);
         let start = Instant::now();
         let outcome = session.run_sync(options, self.stored.clone(), |_| {}).await;
         let elapsed = start.elapsed();

@@ -24,11 +24,11 @@ pub struct Arguments {
     /// A strategy to measure; may be repeated [default: all].
     #[arg(long = "strategy", value_name = "NAME")]
     strategies: Vec<Strategy>,
-    /// The devnets per strategy. Each serves 168 syncs and has 7 new forks, which in turn answer, go
-    /// silent, answer late or have datagram faults.
-    #[arg(long = "batches", value_name = "COUNT", default_value_t = 4, value_parser = value_parser!(u64).range(1..=1000))]
+    /// The devnets per strategy. Each serves 84 syncs. Its hostile peers in turn answer, go silent, answer
+    /// late or have datagram faults, with 7 new forks in four devnets and with one in the next four.
+    #[arg(long = "batches", value_name = "COUNT", default_value_t = 8, value_parser = value_parser!(u64).range(1..=1000))]
     batch_count: u64,
-    /// The devnets that run at once, each with 62 processes.
+    /// The devnets that run at once, each with 24 peers and 3 monitors.
     #[arg(long = "jobs", value_name = "COUNT", default_value_t = 2, value_parser = value_parser!(u8).range(1..=32))]
     job_count: u8,
     /// Seeds the history and the hostile nodes.

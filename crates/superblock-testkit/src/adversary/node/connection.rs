@@ -1,11 +1,11 @@
 //! Performs a [`Session`]'s actions on a TCP connection, or forwards the connection to the backend.
 
-use std::{io::Cursor, sync::Arc, time::Duration};
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use superblock_net::transport::{self, ByteCounter, Connection};
 use superblock_wire::{KeyPair, Request, Response, decode, encode, message::MAXIMUM_REQUEST_BYTES};
 use tokio::{
-    io::{copy_bidirectional, join, sink},
+    io::copy_bidirectional,
     net::TcpStream,
     time::{Instant, sleep, sleep_until, timeout},
 };
@@ -26,7 +26,7 @@ async fn route_connection(mut stream: TcpStream, node: &NodeContext, seed: u64) 
     stream.set_nodelay(true)?;
     let is_hostile = match node.get_audience() {
         Audience::Nobody => false,
-        Audience::Clients => is_client(&stream, node).await?,
+        Audience::Clients => stream.peer_addr()?.ip() != Ipv4Addr::LOCALHOST,
         Audience::Everyone => true,
     };
     let Some(address) = node.backend_address.filter(|_| !is_hostile) else {
@@ -35,17 +35,6 @@ async fn route_connection(mut stream: TcpStream, node: &NodeContext, seed: u64) 
     let mut backend = TcpStream::connect(address).await?;
     backend.set_nodelay(true)?;
     Ok(copy_bidirectional(&mut stream, &mut backend).await.map(drop)?)
-}
-
-/// Decrypts the first request without consuming it. A real node would go by the source address, which loopback lacks.
-async fn is_client(stream: &TcpStream, node: &NodeContext) -> anyhow::Result<bool> {
-    let mut bytes = vec![0; 2 * MAXIMUM_REQUEST_BYTES];
-    let length = stream.peek(&mut bytes).await?;
-    let (copy, genesis_hash) = (join(Cursor::new(&bytes[..length]), sink()), node.network.genesis_hash());
-    let (_, request) =
-        transport::accept(copy, &genesis_hash, &node.key_pair, MAXIMUM_REQUEST_BYTES, ByteCounter::default())
-            .await?;
-    Ok(matches!(decode(&request)?, Request::Batch { .. } | Request::SignedBatch { .. } | Request::Attest(_)))
 }
 
 async fn build_script(

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum Audience {
     /// The node is honest.
     Nobody,
-    /// It is honest to monitors, relays and the peer network.
+    /// It is honest to monitors and relays: to their datagrams, and to all connections from 127.0.0.1.
     Clients,
     /// It is hostile to all.
     #[default]
