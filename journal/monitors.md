@@ -48,7 +48,7 @@ These requests bypass the table's timers, because the retry policy treats every 
 ## What the simulator changed
 
 A model that wrote none of this code added monitors and entries to the simulator. Its monitors mark by a probe and by the complaints that arrive, not by a peer's role, so a fault that escapes both shows.
-It found no wrong tip, and four ways to miss the targets.
+It found no wrong tip, but these needless refusals and missed targets.
 
 | case, at 24 peers and 100 ms | before | cause and change | after |
 |---|---|---|---|
@@ -56,6 +56,8 @@ It found no wrong tip, and four ways to miss the targets.
 | 7 peers show a close race only to phones | 30 of 30 refused | The sync ended before a complaint was due, so nobody was ever marked. A race is now reported at once. | no refusal once marked |
 | 7 peers claim the honest tip, withhold its data and ignore requests as entries | p99 2.8 s | No monitor can mark them, and the doubling delay for an overloaded majority applied. An attested sync without overload marks now hedges its first rounds in pairs. | p99 1.55 s; 1.74 s if they are nearer |
 | 7 stallers ignore requests as entries | p99 1.45 s | Steps of 1, 2 and 5 begin with three hostile entries in 1.7% of the syncs. That left no time for the case above. | p99 0.95 s |
+| A phone that has used UDP before loses it | over 4 s, or a refusal with resets | It took the silence for an overload, although its attestations had just come over Noise. It now connects at once. | under 4 s |
+| One slow but timely peer has the block that the monitors attest | refused after 13 s | The timeout of the floor ran for that block's parent. It now waits until the heavier tips have stalled. | adopted |
 
 Counting the 2 s from the start of the first answered request failed: a connect from before the outage completes late, and the time had then passed.
 

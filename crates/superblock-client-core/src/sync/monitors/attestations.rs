@@ -161,8 +161,7 @@ impl AttestationFetch {
         };
         let has_answer =
             exchanges.items.iter().any(|own| own.carrier == usual && matches!(own.stage, Stage::Answered));
-        let has_reply = |carrier| exchanges.items.iter().any(|own| own.carrier == carrier && own.has_reply);
-        if (has_reply(other) && !has_reply(usual))
+        if exchanges.has_replies_only_by(other)
             || (self.step_count >= FIRST_STEP_SIZES.len() && index.is_multiple_of(3) && !has_answer)
         {
             other

@@ -195,6 +195,12 @@ impl Exchanges {
         true
     }
 
+    /// Returns whether entries have replied, and all by `carrier`.
+    pub(super) fn has_replies_only_by(&self, carrier: Carrier) -> bool {
+        self.online_since.is_some()
+            && self.items.iter().all(|exchange| !exchange.has_reply || exchange.carrier == carrier)
+    }
+
     pub(super) fn get_read_limit(&self, connection: ConnectionId) -> Option<usize> {
         let is_own = self.items.iter().any(|exchange| exchange.get_connection() == Some(connection));
         is_own.then_some(MAXIMUM_RELAYED_ATTESTATIONS_BYTES)

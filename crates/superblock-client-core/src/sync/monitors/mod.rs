@@ -13,6 +13,7 @@ use superblock_verifier::Endpoint;
 
 use self::{attestations::AttestationFetch, complaints::Complaints, exchanges::Exchanges};
 use super::{CandidateList, ConnectionId, Input, plan::Plan, state::SyncState};
+use crate::requests::Carrier;
 
 /// The step before the draw has ended.
 pub(super) enum Preparation {
@@ -68,6 +69,7 @@ impl MonitorClient {
         }
         self.is_draw_pending = false;
         state.table.record_round_trip_count(self.exchanges.count_round_trips());
+        state.options.has_used_datagrams &= !self.exchanges.has_replies_only_by(Carrier::Stream);
         state.verifier.exclude_marked_peers();
         let further_count = state.evidence().policy().peer_count - state.options.peer_count;
         if state.options.direct_peer_count >= state.options.peer_count {

@@ -4,6 +4,7 @@ use superblock_proof::Proof;
 use superblock_verifier::{FloorGap, KnownTipGap, RequestId, Requirement, TipIndex, UndecidedReason};
 
 use super::{Halt, Planner, known_tips::REFRESHED_CLAIMANT_COUNT};
+use crate::sync::machines::Service;
 
 impl Planner<'_> {
     /// Adds the affordable audits that the floor requires of `leader` to `requirements`. Returns false while the blocks at
@@ -33,11 +34,19 @@ impl Planner<'_> {
 
     /// Asks the claimants of `winner` again, because a new block may have reached the monitors first, and the monitors, because
     /// a reorg may have reached them last. If that does not help, the drawn peers may all be hostile, so more are drawn.
-    pub(super) fn wait_for_floor(&mut self, winner: TipIndex, gaps: &[FloorGap]) -> Halt {
+    /// One of the `heavier` tips may have the attested work, so the sync does not refuse before they have stalled.
+    pub(super) fn wait_for_floor(
+        &mut self,
+        winner: TipIndex,
+        heavier: &[TipIndex],
+        gaps: &[FloorGap],
+    ) -> Halt {
         let attested_work = gaps.iter().map(|floor| floor.work).max().unwrap_or(0);
         let reason = UndecidedReason::BelowAttestedWork { work: self.get_work(winner), attested_work };
         (self.plan.blocker, self.plan.needs_attestations) = (Some(reason.clone()), true);
-        if self.state.now() >= self.get_blocker_timeout() {
+        if self.state.now() >= self.get_blocker_timeout()
+            && heavier.iter().all(|tip| self.state.get_service(*tip) == Service::Stalled)
+        {
             return Halt::Refuse(reason);
         }
         let mut peers = self.evidence.list_claimants(&[winner]);

@@ -259,7 +259,7 @@ impl<'a> Planner<'a> {
                     return self.refresh_support(tip, &unserved, fresh_from).and(Err(halt));
                 }
                 Ok(Err(Missing::KnownTips(unbeaten))) => return Err(self.wait_for_known_tips(tip, &unbeaten)),
-                Ok(Err(Missing::Floor(gaps))) => return Err(self.wait_for_floor(tip, &gaps)),
+                Ok(Err(Missing::Floor(gaps))) => return Err(self.wait_for_floor(tip, &heavier, &gaps)),
                 Ok(Err(Missing::Attestations)) => return Err(Halt::Refuse(UndecidedReason::Unattested)),
                 Ok(Err(_)) => return Err(Halt::Pending),
                 Err(Halt::Pending) if is_prompt => {

@@ -93,3 +93,19 @@ fn monitors_that_lag_cost_at_most_one_audit() {
         }
     }
 }
+
+#[test]
+fn a_sync_waits_for_the_only_peer_with_the_attested_block_while_it_answers_in_time() {
+    let next = build_branch(&HONEST, HONEST_HEIGHT, 1, 1);
+    let slow = delay_rounds(&next, to_duration(4700)).add_pause(to_duration(0)..to_duration(3500));
+    for setup in
+        set_up_clients(&[vec![slow], list_peers(&build_fork(1000, 600), 1), list_peers(&HONEST, 6)].concat())
+    {
+        assert_adopts(&setup.with_monitors(&next).run_sync(), &next);
+    }
+    for setup in set_up_clients(&[vec![stop_after_claim(&next)], list_peers(&HONEST, 7)].concat()) {
+        let record = setup.with_monitors(&next).run_sync();
+        assert_refuses(&record, "below_attested_work");
+        assert_ends_within(&record, 16_000);
+    }
+}

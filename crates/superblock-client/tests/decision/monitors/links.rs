@@ -62,6 +62,13 @@ fn marks_arrive_while_udp_is_blocked() {
 }
 
 #[test]
+fn attestations_over_noise_show_that_udp_is_no_longer_passed() {
+    assert_marks_arrive(100, 4000, |setup| {
+        (setup.blocks_udp, setup.options.has_used_datagrams) = (true, true)
+    });
+}
+
+#[test]
 fn marks_arrive_while_udp_is_blocked_on_a_slow_link() {
     assert_marks_arrive(600, 10_000, |setup| setup.blocks_udp = true);
 }
