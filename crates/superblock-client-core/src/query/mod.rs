@@ -43,7 +43,7 @@ pub trait QueryHandler {
         false
     }
 
-    /// Replaces [`Self::advance`] after a suspension, while the replies that wait in the sockets are read.
+    /// Replaces [`Self::advance`] after a suspension or the deadline, while the replies that wait in the sockets are read.
     fn handle_suspension(&mut self, _exchanges: &Exchanges) {}
 }
 
@@ -55,7 +55,7 @@ pub struct Suspended;
 pub struct QueryMachine<'a, H> {
     exchanges: Exchanges,
     handler: &'a mut H,
-    /// The timeouts since a suspension was noticed.
+    /// The timeouts since a suspension, the deadline or the end of the budget was noticed.
     drain_timeout_count: u8,
 }
 
@@ -68,7 +68,7 @@ impl<'a, H: QueryHandler> QueryMachine<'a, H> {
     }
 
     fn is_draining(&self) -> bool {
-        self.exchanges.get_clock().is_suspended() && self.drain_timeout_count < DRAIN_TIMEOUT_COUNT
+        self.exchanges.is_interrupted() && self.drain_timeout_count < DRAIN_TIMEOUT_COUNT
     }
 
     fn advance(&mut self) {

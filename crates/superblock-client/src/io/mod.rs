@@ -248,7 +248,8 @@ impl Session {
             }
             if let Some(outcome) = machine.poll_outcome() {
                 self.connections.clear();
-                self.events.clear();
+                // A datagram that has left its socket can still bring a claim.
+                self.events.retain(|event| matches!(event, Event::Datagram(_)));
                 self.read_pass = ReadPass::default();
                 self.proxy = ProxyMonitor::default();
                 self.directory.cancel_lookups();

@@ -128,6 +128,11 @@ impl Session {
 
     /// Passes the queued datagrams to `on_datagram`.
     pub(crate) async fn drain_datagrams(&mut self, mut on_datagram: impl FnMut(&[u8])) {
+        for event in self.events.drain(..) {
+            if let Event::Datagram(datagram) = event {
+                on_datagram(&datagram);
+            }
+        }
         let Some(socket) = &mut self.datagram_socket else { return };
         yield_now().await;
         for _ in 0..DATAGRAM_LIMIT {

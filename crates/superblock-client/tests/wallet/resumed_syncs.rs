@@ -13,7 +13,7 @@ use superblock_client::{
 use superblock_wire::Request;
 use tokio::time::sleep;
 
-use crate::{payment::set_inclusion_reaction, support::*};
+use crate::{hostile_peers::split_network, payment::set_inclusion_reaction, support::*};
 
 const QUERY_DELAY: Duration = Duration::from_millis(500);
 
@@ -99,6 +99,39 @@ async fn close_race_in_a_query_causes_the_same_refusal_as_in_the_sync_and_proves
             (PaymentStatus::Unknown, "close_race")
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn datagram_that_is_queued_when_the_queries_reach_their_deadline_stands() {
+    let (network, reply_delay) = (TestNetwork::new(8), Duration::from_millis(5500));
+    split_network(&network, 0..1, reply_delay);
+    network.disable_relays();
+    network.peers[1..].iter().for_each(|peer| set_inclusion_reaction(peer, || Reaction::Ignore));
+    let client = network.open_client();
+    let (report, ()) = tokio::join!(client.confirm(Hash::ZERO, Duration::from_secs(7)), async {
+        // A pause that is too short for a suspension passes the deadline.
+        sleep(reply_delay - Duration::from_millis(1)).await;
+        network.clock.suspend_for(2);
+    });
+    let result = report.unwrap().sync.result;
+    assert!(result.is_err(), "{result:?}");
+    assert_eq!(client.get_stored_tip().unwrap(), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn message_that_is_queued_when_the_queries_reach_their_deadline_stands() {
+    let (network, round_trip) = (TestNetwork::new(8), Duration::from_millis(100));
+    network.set_round_trip(round_trip);
+    let client = open_with_later_claims(&network, [build_branch("fork", TIP_HEIGHT - 50, TIP_HEIGHT + 200)]);
+    let count_handshakes = || network.peers[0].handshakes.lock().unwrap().len();
+    let (report, ()) = tokio::join!(client.confirm(Hash::ZERO, Duration::from_secs(2)), async {
+        while count_handshakes() == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        // A pause that is too short for a suspension passes the deadline.
+        network.clock.suspend_for(2);
+    });
+    assert_eq!(report.unwrap().sync.result.map_err(|reason| reason.get_code()), Err("deadline"));
 }
 
 /// The sync draws one of two peers. If that is the lagging one, only the resend resolves the other one's name.
