@@ -113,7 +113,7 @@ pub struct ClaimRecord {
     /// The heavier tips that the claimant has named with it while unready.
     pub known_tips: Vec<KnownTipRecord>,
     /// Whether a machine has stated it directly, unready and without a list of known tips, as earlier releases do.
-    pub(crate) lacks_known_tips: bool,
+    pub lacks_known_tips: bool,
     /// The newest request that it has answered.
     pub request: RequestId,
     /// The newest request that it has answered while the machine was ready.

@@ -116,6 +116,18 @@ impl Evidence {
         self.count_marks(&self.peers[peer.0]).1 >= self.count_majority()
     }
 
+    /// Returns the index among the *down* marks at or before which a majority of the monitors names `peer`. A *faulty* mark has index 0.
+    fn find_mark_index(&self, peer: &Peer) -> Option<usize> {
+        let prefix = shorten_key(&peer.candidate.key);
+        let find_index = |Attestation { marks, .. }: &Attestation| match marks.faulty.contains(&prefix) {
+            true => Some(0),
+            false => marks.down.iter().position(|key| *key == prefix),
+        };
+        let mut indexes = Vec::from_iter(self.list_attestations().filter_map(find_index));
+        indexes.sort_unstable();
+        indexes.get(self.count_majority() - 1).copied()
+    }
+
     /// Returns whether the monitors that have not answered could make the sync attested, or complete a majority for a mark.
     pub fn lacks_attestations(&self) -> bool {
         let missing_count = self.monitors.iter().filter(|monitor| !monitor.has_answered).count();
@@ -126,7 +138,8 @@ impl Evidence {
             || self.peers.iter().any(|peer| is_open(self.count_marks(peer).1))
     }
 
-    /// Excludes the marked peers that have not been drawn, faulty ones first, and raises the number to draw. It has an effect only once.
+    /// Excludes the marked peers that have not been drawn, faulty ones first and then in the monitors' order, and raises the number to draw.
+    /// It has an effect only once.
     pub(crate) fn exclude_marked_peers(&mut self) {
         if std::mem::replace(&mut self.has_applied_marks, true) {
             return;
@@ -134,20 +147,22 @@ impl Evidence {
         let listed_count = self.peers.iter().filter(|peer| !peer.is_delisted).count();
         let undrawn = (0..self.peers.len()).filter(|index| !self.peers[*index].is_drawn).map(PeerIndex);
         let mut marked = Vec::from_iter(undrawn.filter(|peer| self.is_marked(*peer)));
-        marked.sort_by_key(|peer| self.count_marks(&self.peers[peer.0]).0 < self.count_majority());
+        marked.sort_by_cached_key(|peer| {
+            let peer = &self.peers[peer.0];
+            (self.count_marks(peer).0 < self.count_majority(), self.find_mark_index(peer))
+        });
         marked.truncate((2 * listed_count / 5).min(listed_count.saturating_sub(MINIMUM_ELIGIBLE_COUNT)));
         marked.iter().for_each(|peer| self.peers[peer.0].is_excluded = true);
         let offset_count = (EXCLUSION_OFFSET_COUNT * marked.len()).div_ceil(listed_count.max(1));
         self.policy.peer_count = self.policy.peer_count.saturating_add(offset_count);
     }
 
-    /// Returns whether a monitor has attested `tip` or named it as an ancestor.
+    /// Returns whether a majority of the monitors has attested `tip` or named it as an ancestor.
     pub fn is_attested_block(&self, tip: TipIndex) -> bool {
         let block = self.get_tip(tip).to_named_block();
-        self.monitors
-            .iter()
-            .flat_map(|monitor| &monitor.tips)
-            .any(|attested| attested.blocks.contains(&block))
+        let names_block =
+            |monitor: &&Monitor| monitor.tips.iter().any(|attested| attested.blocks.contains(&block));
+        self.monitors.iter().filter(names_block).count() >= self.count_majority()
     }
 
     /// Returns the cheapest gaps that `winner`, whose proof is `proof`, must close to beat a majority of the listed monitors. A

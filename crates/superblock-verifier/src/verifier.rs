@@ -560,8 +560,9 @@ impl Verifier {
         }
         let index = evidence.find_claim(peer, tip).expect("the claim has been added");
         let complaint = &mut evidence.claims[index].complaint;
+        // Only a direct, unready claim has known tips. They can outlast a ready claim, which a monitor would discard.
         if let Some(seed) = seed
-            && (complaint.is_none() || !signed.known_tips().is_empty())
+            && (complaint.is_none() || (!claim.is_ready && relay.is_none()))
         {
             let relayed = relay.map(|(relayed, _)| relayed);
             *complaint = Some(Complaint::new(&key, seed.clone(), relayed, signed.clone()).into());

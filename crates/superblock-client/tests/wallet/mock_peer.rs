@@ -62,6 +62,8 @@ pub struct MockPeer {
     pub relay_targets: Mutex<Vec<Weak<MockPeer>>>,
     pub is_ready: AtomicBool,
     pub known_tips: Mutex<Vec<KnownTip>>,
+    /// The work up to which a ready claim withdraws known tips.
+    pub named_work: Mutex<superblock_chain::Work>,
     /// What it attests if it is asked as a monitor, and the complaints that it has received.
     pub marks: Mutex<Marks>,
     pub complaints: Mutex<Vec<Complaint>>,
@@ -133,6 +135,10 @@ impl TipSource for MockPeer {
         self.known_tips.lock().unwrap().clone()
     }
 
+    fn get_named_work(&self) -> superblock_chain::Work {
+        *self.named_work.lock().unwrap()
+    }
+
     fn get_list_version(&self) -> u64 {
         self.peer_list.lock().unwrap().0
     }
@@ -184,6 +190,7 @@ impl MockPeer {
             transactions: Mutex::default(),
             relay_targets: Mutex::default(),
             known_tips: Mutex::default(),
+            named_work: Mutex::default(),
             marks: Mutex::default(),
             complaints: Mutex::default(),
             monitors: Mutex::default(),

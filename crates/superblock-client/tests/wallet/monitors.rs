@@ -8,7 +8,9 @@ use std::{
 
 use superblock_client::{Client, ClientOptions, SyncReport};
 use superblock_wire::{
-    KnownTip, Request, Response, TipSource, build_unknown_tip, datagram::DatagramRequest, relay::shorten_key,
+    KnownTip, Request, Response, TipSource, build_unknown_tip,
+    datagram::{DatagramReply, DatagramRequest, SignedClaim},
+    relay::shorten_key,
 };
 use tokio::time::sleep;
 
@@ -117,6 +119,21 @@ async fn marks_need_a_majority_and_leave_most_peers() {
         let report = run_sync(&network, network.build_options()).await;
         assert_main_tip(&report, TIP_HEIGHT);
         assert_eq!((report.excluded_peers.len(), report.peers.len()), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn marks_beyond_the_limit_exclude_the_keys_that_most_monitors_name_first() {
+    let network = create_network(24);
+    start_stallers(&network.peers[..1]);
+    mark_peers(&network, 0..3, 0..10);
+    network.get_monitors()[0].marks.lock().unwrap().faulty.reverse();
+    network.get_monitors().iter().for_each(|monitor| {
+        let marks = &mut *monitor.marks.lock().unwrap();
+        std::mem::swap(&mut marks.faulty, &mut marks.down);
+    });
+    for _ in 0..60 {
+        assert_main_tip(&run_sync(&network, network.build_options()).await, TIP_HEIGHT);
     }
 }
 
@@ -260,6 +277,71 @@ async fn blocking_claim_or_known_tip_is_forwarded_to_every_monitor() {
         });
         assert_refusal(&report, "silent_higher_claim");
     }
+}
+
+/// Asserts that a sync refuses, and that each monitor has received the claim that the first peer makes at its start.
+async fn assert_first_peer_is_reported(network: &TestNetwork, options: ClientOptions) {
+    let expected_claim = network.peers[0].get_claim();
+    assert_refusal(&run_sync(network, options).await, "silent_higher_claim");
+    for monitor in network.get_monitors() {
+        let complaints = monitor.complaints.lock().unwrap();
+        let claims = Vec::from_iter(complaints.iter().map(|own| own.signed.get_unverified_claim()));
+        assert_eq!(claims, [expected_claim]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn monitor_that_attests_a_stallers_tip_prevents_no_complaint() {
+    for build_options in TRANSPORTS {
+        let network = create_network(8);
+        start_stallers(&network.peers[..1]);
+        network.get_monitors()[0].set_prover(&network.peers[0].get_current_prover());
+        assert_first_peer_is_reported(&network, build_options(&network)).await;
+    }
+}
+
+/// Returns 8 peers. The first is unready on the tip's parent.
+fn create_network_with_unready_peer() -> TestNetwork {
+    let network = create_network(8);
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 1));
+    network.peers[0].is_ready.store(false, Ordering::Relaxed);
+    network
+}
+
+#[tokio::test(start_paused = true)]
+async fn unready_claim_without_a_list_of_known_tips_is_reported() {
+    let network = create_network_with_unready_peer();
+    let peer = Arc::downgrade(&network.peers[0]);
+    network.peers[0].set_datagram_filter(move |request, bytes| {
+        let (peer, mut reply) = (peer.upgrade()?, DatagramReply::decode(&bytes)?);
+        if let (DatagramRequest::Claim { nonce, .. }, DatagramReply::Claim { signed, .. }) =
+            (request, &mut reply)
+        {
+            let (claim, details) = peer.get_claim();
+            *signed =
+                SignedClaim::sign_batch(&peer.get_genesis_hash(), &peer.key_pair, claim, details, &[*nonce])
+                    .remove(0);
+        }
+        Some(reply.encode())
+    });
+    assert_first_peer_is_reported(&network, network.build_options()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ready_claim_that_withdraws_too_little_does_not_replace_the_reported_one() {
+    let network = create_network_with_unready_peer();
+    *network.peers[0].known_tips.lock().unwrap() =
+        [1 << 100, 1 << 99].map(|work| KnownTip { work, ancestor: None }).into();
+    let peer = Arc::downgrade(&network.peers[0]);
+    network.peers[0].set_datagram_filter(move |request, reply| {
+        if matches!(request, DatagramRequest::Claim { .. }) {
+            let peer = peer.upgrade()?;
+            peer.is_ready.store(true, Ordering::Relaxed);
+            *peer.named_work.lock().unwrap() = 1 << 99;
+        }
+        Some(reply)
+    });
+    assert_first_peer_is_reported(&network, network.build_options()).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -149,13 +149,14 @@ fn the_gaps_are_those_of_the_cheapest_majority() {
 }
 
 #[test]
-fn an_attested_block_is_a_ready_monitors_tip_or_one_that_it_names() {
+fn an_attested_block_is_one_that_most_monitors_have_as_their_tip_or_name_while_ready() {
     let chains = [2000, 1999, 1996, 1980].map(build_honest);
     let mut driver = start_sync(chains.iter().map(Peer::new).collect());
     let list_flags = |driver: &Driver| {
         chains.each_ref().map(|chain| driver.evidence().is_attested_block(driver.find_tip(chain)))
     };
     add_attestations(&mut driver, 0..1, &build_attestation(&Peer::new(&chains[0]).mark_unready()));
+    add_attestations(&mut driver, 1..2, &build_attestation(&Peer::new(&chains[0])));
     assert_eq!(list_flags(&driver), [false; 4]);
     add_attestations(&mut driver, 2..3, &build_attestation(&Peer::new(&chains[0])));
     assert_eq!(list_flags(&driver), [true, true, false, true]);

@@ -18,7 +18,7 @@ pub(super) struct Complaints {
     sent_count: usize,
 }
 
-/// Returns whether `claim` is no honest peer's, as far as the client can tell. A tip that the monitors or most peers have is slow
+/// Returns whether `claim` is no honest peer's, as far as the client can tell. A tip that most monitors or most peers have is slow
 /// because of an overload, to which complaints would add.
 fn is_disputed(state: &SyncState, claim: &ClaimRecord) -> bool {
     let evidence = state.evidence();
@@ -28,7 +28,7 @@ fn is_disputed(state: &SyncState, claim: &ClaimRecord) -> bool {
 
 /// Returns whether `claim` holds up the sync.
 fn is_blocking(state: &SyncState, plan: &Plan, claim: &ClaimRecord) -> bool {
-    (!claim.known_tips.is_empty() && plan.known_tip_peers.contains(&claim.peer))
+    ((claim.lacks_known_tips || !claim.known_tips.is_empty()) && plan.known_tip_peers.contains(&claim.peer))
         || (is_disputed(state, claim)
             && (plan.queries.contains_key(&claim.tip) || state.get_service(claim.tip) > Service::Prompt))
 }
