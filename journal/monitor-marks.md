@@ -37,6 +37,19 @@ Only the figures of the next section were measured. These options were rejected 
 - **Challenges of other monitors.** A hostile entry can withhold one monitor's attestation, so that monitor could not date the complaint. Each monitor therefore fetches the others' challenges, and accepts those of a majority.
 - **Entries get no marks.** A wallet learns marks only from an entry, and leaves one that does not answer.
 
+## What fault tests and a review of the code changed
+
+A model that wrote none of this code ran 24 peers and 3 monitors as processes, with real wallets, and checked the wallets' results against the nodes' logs. It found no wrong tip and no honest key marked faulty.
+
+| case | before | change |
+|---|---|---|
+| 12 recovered keys have 10-minute marks, and one peer stalls | An attestation named 10 keys, and a wallet excluded 9 of them at random: 10 of 80 new wallets refused. | A wallet follows the order of the majority, and a monitor names failing and blocking keys first. Naming only 9 would not do, because three monitors' choices can give a majority to more. |
+| 20 peers pause for 7 s, and return over 8 s | The last ones were marked after most had recovered, which counted as an offence. Their next restart cost 10 minutes. | A failure of most peers lasts 5 s longer, and includes the time in which the monitor did not judge. |
+| A hostile peer collects the unready claims of a start | One from just after the last failed probe, or from before the monitor judged, gave a mark of 10 minutes. | A complaint must be 2 s newer than the last offence, and from a time in which the monitor judged. |
+| A peer lies only to wallets | No complaint was sent if one compromised monitor attested its tip, or if its unready claim had no list of known tips. A later ready claim replaced the unready one in the complaint. | Only a majority of the monitors excuses a tip, and the unready claim is forwarded. |
+
+A restarted node was unready for only 50 to 220 ms, which the probes can miss, and a hostile peer need not (M1). A first mark of 10 s for such a complaint would give each peer that lies only to wallets a second turn.
+
 ## Measurements
 
 Seconds from the first offence of 7 of 24 peers until all 7 are marked for good. The first column is the worst of 8 seeds on a virtual clock with 100 ms round trips

@@ -266,6 +266,8 @@ pub(super) struct Judge {
     poll_time: Duration,
     /// What a failure of the last poll's time amounts to.
     severity: Severity,
+    /// The last poll at which most peers were failing.
+    widespread_time: Duration,
 }
 
 impl Judge {
@@ -283,6 +285,7 @@ impl Judge {
             judged_duration: Duration::ZERO,
             poll_time: now,
             severity: Severity::Ordinary,
+            widespread_time: Duration::ZERO,
         }
     }
 
@@ -459,8 +462,12 @@ impl Judge {
         now: Duration,
     ) -> bool {
         let (claim, details) = signed.get_unverified_claim();
-        let is_new = |peer: &&PeerState| peer.listing_time.is_some() && earliest_time > peer.offence_time;
-        let Some(peer) = self.peers.get(key).filter(is_new).filter(|_| self.has_judged_since(now, now))
+        // A failure can last until the next probe, and a claim from that time would mark its key a second time.
+        let is_new = |peer: &&PeerState| {
+            peer.listing_time.is_some() && earliest_time > peer.offence_time + FAILING_DURATION
+        };
+        let Some(peer) =
+            self.peers.get(key).filter(is_new).filter(|_| self.has_judged_since(earliest_time, now))
         else {
             return false;
         };
@@ -521,11 +528,13 @@ impl Judge {
         self.judging_since = (is_node_ready && is_heard).then_some(judging_since);
         let interval = (previous_time.max(self.judging_since.unwrap_or(now)), now);
         self.judged_duration = DETECTION_PERIOD.min(self.judged_duration + (now - interval.0));
-        self.severity = if self.has_majority(|peer| peer.is_failing(now)) {
-            Severity::Widespread
-        } else {
-            Severity::Ordinary
-        };
+        if self.has_majority(|peer| peer.is_failing(now) || now < peer.direct_failure_time + FAILING_DURATION)
+        {
+            self.widespread_time = now;
+        }
+        // The last peers to return from an outage are marked after most have recovered.
+        let is_widespread = now < self.widespread_time + DETECTION_PERIOD;
+        self.severity = if is_widespread { Severity::Widespread } else { Severity::Ordinary };
 
         let (mut actions, omission_lifetime) = (Vec::new(), 3 * self.get_relay_interval());
         for (&key, peer) in &mut self.peers {
@@ -584,8 +593,9 @@ impl Judge {
         self.list_peers().map(|(key, peer)| peer.create_report(*key, now)).collect()
     }
 
-    /// Returns the marks for an attestation. A wallet excludes at most two fifths of the list, so beyond that number the keys
-    /// that have stopped failing are left out, the one with the oldest failure first.
+    /// Returns the marks for an attestation, in the order in which a wallet excludes them. Keys that still fail come first, and
+    /// in both groups those that make wallets refuse. A wallet excludes at most two fifths of the list, so beyond that number
+    /// the keys that have stopped failing are left out, the one with the oldest failure first.
     pub fn select_marks(&self, now: Duration) -> Marks {
         let mut peers =
             Vec::from_iter(self.list_peers().filter(|(_, peer)| peer.history.get_mark().is_some()));
@@ -593,7 +603,9 @@ impl Judge {
             |peer: &PeerState| peer.history.get_status() == Status::Faulty || peer.is_failing(now);
         // All monitors order the urgent keys alike.
         peers.sort_by_key(|(_, peer)| {
-            (peer.history.get_status(), (!is_urgent(peer)).then_some(Reverse(peer.failure_time)))
+            let is_blocking = peer.history.get_mark().is_some_and(|mark| mark.cause.blocks_wallets());
+            let recovery_time = (!is_urgent(peer)).then_some(Reverse(peer.failure_time));
+            (peer.history.get_status(), recovery_time.is_some(), !is_blocking, recovery_time)
         });
         let urgent_count = peers.iter().filter(|(_, peer)| is_urgent(peer)).count();
         let mut marks = Marks::default();

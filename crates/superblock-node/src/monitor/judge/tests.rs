@@ -579,3 +579,50 @@ fn saved_mark_from_a_wrong_clock_lasts_no_longer_than_its_duration() {
     let simulation = Simulation::new(PEER_COUNT, [(get_key(0), history)].into(), START_TIME, 0);
     assert_eq!(simulation.get_remaining_seconds(), 3600);
 }
+
+#[test]
+fn stallers_are_named_before_dead_peers_and_marks_from_complaints_before_recovered_keys() {
+    let mut simulation = Simulation::start(0);
+    simulation.complain(claim_tip(&FORKS[1]), Duration::from_secs(2));
+    simulation.run(5, 0, &answer_honestly);
+    simulation.run(6, 14, &|request| match request.index {
+        0 => answer_honestly(request),
+        _ => claim_unready(&PROVERS[request.height], Vec::new()),
+    });
+    simulation.run(6, PEER_COUNT, &|request| match request.index {
+        22 => None,
+        23 => stall(request).filter(|_| request.path != Path::Direct(Carrier::Tcp)),
+        _ => answer_honestly(request),
+    });
+    let keys = simulation.judge.select_marks(simulation.now).down;
+    assert_eq!(keys[..3], [23, 22, 0].map(|index| shorten_key(&get_key(index))));
+}
+
+#[test]
+fn last_peers_to_return_from_an_outage_of_most_count_no_repeat() {
+    let mut simulation = Simulation::start(0);
+    for _ in 0..3 {
+        let steps = simulation.run(35, 20, &|request| {
+            answer_honestly(request).filter(|_| request.elapsed >= STEP * (70 + 4 * request.index as u32))
+        });
+        assert!(has_status(&steps, Status::Down) && !steps.last().unwrap().contains(&Status::Down));
+    }
+}
+
+#[test]
+fn claims_that_were_collected_during_one_restart_cause_one_mark() {
+    let mut simulation = Simulation::start(0);
+    restart_peer(&mut simulation);
+    simulation.run(13, 0, &answer_honestly);
+    // The peer has signed it after the last failed probe, just before it became ready.
+    simulation.complain(claim_unready(&PROVERS[FIRST_HEIGHT], vec![KnownTip::UNHEARD]), 125 * STEP);
+    assert_eq!(simulation.get_mark(), None);
+}
+
+#[test]
+fn claim_from_before_the_monitor_judged_marks_nobody() {
+    let mut simulation = Simulation::start(0);
+    simulation
+        .complain(claim_unready(&PROVERS[FIRST_HEIGHT], vec![KnownTip::UNHEARD]), Duration::from_secs(10));
+    assert_eq!(simulation.get_mark(), None);
+}
