@@ -60,7 +60,7 @@ A restored miner without seeds was ready at once, filled 20 hours with cheap blo
 - Only a follower with a free outbound connection redialed. Twelve that had found each other left the miner unheard, so one with an old tip and no seed now probes one each second. Redialing would make a full seed evict without end.
 - The wait ends once the node has been ready, not once it has caught up: a clock in the past, as after a power cut, made the tip recent.
 - Making those peers seeds was rejected: a network's first node, and one whose followers are gone, would never start. They get 60 s.
-- **Still possible:** a miner whose known peers all stay away for those 60 s, or whose unknown followers for 4 s, mines on its old tip. It cannot tell that from being the first node. With seeds it needs one outbound peer, but that may be another restored node: three that were cut off together mined after 60 s, and replaced 36 blocks.
+- **Still possible:** a miner whose known peers all stay away for those 60 s, or whose unknown followers for 4 s, mines on its old tip. It cannot tell that from being the first node. With seeds it needs one seed or listed peer. Any outbound peer sufficed at first: a miner that was restored and cut off with two monitors replaced 36 blocks after 60 s. Two restored peers still confirm each other.
 
 The same file ends the deadlock of names that resolve only for ready nodes (N43), as long as the addresses stay.
 

@@ -9,7 +9,7 @@
 //! 3. **An outbound peer confirms the tip**, unless the node has no seeds:
 //!    - at once, if that peer is `Ready`, and there is a quorum, or 3 such seeds, or a recent tip;
 //!    - after [`SETTLED_DELAY`], if it is `Settled`, as after a simultaneous start, and a quorum does not outvote it;
-//!    - otherwise after `minority_timeout`.
+//!    - otherwise after `minority_timeout`. A miner with an old tip then needs a seed or listed peer.
 //! 4. **With an old tip, it has heard the peers that it knows** since its start: a ready one or a quorum, or else
 //!    `minority_timeout` has passed. A miner also gives the peers that know it [`LISTENING_DURATION`] to connect.
 //!
@@ -293,11 +293,14 @@ impl ReadinessDecision {
         let Conditions { supported_since, quorum_since, .. } = &mut self.conditions;
         let has_quorum = state.has_quorum(PeerKind::Seed, seed_count, rules.outbound_limit);
         *quorum_since = (has_quorum && !state.is_outvoted()).then(|| quorum_since.unwrap_or(now));
+        let accepts_minority = !rules.is_miner
+            || state.is_tip_recent
+            || state.list_supporters(PeerKind::Listed).next().is_some();
         let is_confirmed = (state.count_ready_supporters(PeerKind::Discovered) > 0
             && (has_quorum || state.is_tip_recent))
             || state.count_ready_supporters(PeerKind::Seed) >= SUFFICIENT_READY_SEED_COUNT
             || quorum_since.is_some_and(|since| now >= since + SETTLED_DELAY)
-            || now >= *supported_since.get_or_insert(now) + rules.minority_timeout;
+            || (accepts_minority && now >= *supported_since.get_or_insert(now) + rules.minority_timeout);
         (!is_confirmed).then_some(stage)
     }
 }

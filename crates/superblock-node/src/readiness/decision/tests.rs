@@ -452,3 +452,18 @@ fn seeds_that_drip_cheap_forks_in_turn_share_one_limit() {
     // The seventh seed's turn starts at the limit.
     assert_seconds(unready_seconds, 0..TOTAL_SLOW_CLAIM_TIMEOUT.as_secs() + CLAIM_SECONDS);
 }
+
+/// A miner and its monitors may have been restored together. They become ready on the miner's word.
+#[test]
+fn miner_with_an_old_tip_and_no_quorum_awaits_a_seed_or_listed_peer() {
+    for (kind, is_miner, is_tip_recent, expected) in [
+        (PeerKind::Remembered, true, false, None),
+        (PeerKind::Remembered, true, true, Some(0)),
+        (PeerKind::Remembered, false, false, Some(60)),
+        (PeerKind::Listed, true, false, Some(LISTENING_DURATION.as_secs() + 60)),
+    ] {
+        let mut node = Simulation::new(&[create_peer(kind, 1, TIP_WORK, SyncStatus::Ready)]);
+        (node.rules.is_miner, node.state.is_tip_recent) = (is_miner, is_tip_recent);
+        assert_eq!(node.find_ready_second(), expected, "{kind:?}");
+    }
+}
