@@ -27,7 +27,7 @@ Only the figures of the next section were measured. These options were rejected 
 - **No exemption while blocks arrive.** The review proposed one, but on a chain with a block a second it would shield every staller. There, each false tip is overtaken within the 3 s,
   so a peer also fails once all its direct claims of 3 s were ahead and none was served. The first version of that reset the timer whenever a block arrived between a request and its reply,
   and missed the staller in the test with 2 blocks a second. A peer that mines real blocks, withholds them and shows them only to wallets is still missed on such a chain.
-- **A complaint starts at 10 minutes only if no probe confirms it.** Wallets also complain about an honest restart, and that must cost 10 s. With 8 relayed samples a second, the probes see almost every restart.
+- **A complaint starts at 10 minutes only if no probe confirms it.** Wallets also complain about an honest restart, and that must cost 10 s. The guess that the probes see almost every restart was wrong: see below.
 - **A lag of 1 s counts only for a peer that has not had the monitor's tip in the last 3 s.** Otherwise an honest peer that gets each block 2 s late fails one probe for each block, and is down for good.
   A peer that always claims the parent never has the tip.
 - **Control requests.** A silence counts only while most peers answer on that carrier, and nothing counts across a pause of the process. A mark that begins while most peers fail is no repeat.
@@ -48,7 +48,8 @@ A model that wrote none of this code ran 24 peers and 3 monitors as processes, w
 | A hostile peer collects the unready claims of a start | One from just after the last failed probe, or from before the monitor judged, gave a mark of 10 minutes. | A complaint must be 2 s newer than the last offence, and from a time in which the monitor judged. |
 | A peer lies only to wallets | No complaint was sent if one compromised monitor attested its tip, or if its unready claim had no list of known tips. A later ready claim replaced the unready one in the complaint. | Only a majority of the monitors excuses a tip, and the unready claim is forwarded. |
 
-A restarted node was unready for only 50 to 220 ms, which the probes can miss, and a hostile peer need not (M1). A first mark of 10 s for such a complaint would give each peer that lies only to wallets a second turn.
+A restarted node was unready for only 50 to 220 ms, which the probes can miss, and a hostile peer need not. So a complaint about an unready claim starts at 10 s.
+That gives a peer that is unready only to wallets a second turn, which it could already obtain by showing one such claim to a probe.
 
 ## Measurements
 

@@ -492,6 +492,8 @@ impl Judge {
         let cause = self.find_cause(&claim, signed.known_tips(), position);
         let Some(peer) = self.peers.get_mut(key).filter(|_| is_accepted) else { return };
         match cause.filter(|_| position != Position::Ahead) {
+            // An honest restart can be too short for the probes to see, so an unready claim shows no concealment.
+            Some(cause) if !claim.is_ready => peer.record_offence(cause, self.severity, now),
             Some(cause) => peer.record_offence(cause, peer.rate_complaint(earliest_time, self.severity), now),
             None => peer.add_heavier_claim(&claim, earliest_time, true, now),
         }

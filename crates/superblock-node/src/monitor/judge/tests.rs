@@ -486,8 +486,7 @@ fn claims_from_before_a_deep_reorg_or_a_burst_of_blocks_are_harmless() {
 #[test]
 fn lie_to_wallets_alone_is_marked_for_ten_minutes_and_a_replay_adds_nothing() {
     let honest = &PROVERS[FIRST_HEIGHT];
-    for answer in [claim_tip(&FORKS[1]), claim_tip(&FORKS[0]), claim_unready(honest, vec![KnownTip::UNHEARD])]
-    {
+    for answer in [claim_tip(&FORKS[1]), claim_tip(&FORKS[0])] {
         let (mut simulation, earliest_age) = (Simulation::start(0), Duration::from_secs(2));
         // Harmless claims before and after it do not displace it.
         for answer in [
@@ -505,6 +504,22 @@ fn lie_to_wallets_alone_is_marked_for_ten_minutes_and_a_replay_adds_nothing() {
         simulation.complain(answer, earliest_age + Duration::from_secs(20));
         simulation.run(5, 0, &answer_honestly);
         assert_eq!(simulation.get_mark(), mark);
+    }
+}
+
+#[test]
+fn unready_claim_that_no_probe_saw_costs_as_much_as_a_restart_and_a_replay_adds_nothing() {
+    // A hostile seed can make a starting node name a false tip.
+    for known_tip in [KnownTip::UNHEARD, KnownTip { work: Work::MAX, ancestor: None }] {
+        let (mut simulation, answer) =
+            (Simulation::start(0), claim_unready(&PROVERS[FIRST_HEIGHT], vec![known_tip]));
+        simulation.complain(answer.clone(), Duration::from_secs(2));
+        assert_eq!(simulation.get_remaining_seconds(), 10);
+        simulation.run(11, 0, &answer_honestly);
+        simulation.complain(answer.clone(), Duration::from_secs(13));
+        assert_eq!(simulation.get_mark(), None);
+        simulation.complain(answer, Duration::from_secs(2));
+        assert_eq!(simulation.get_remaining_seconds(), 600);
     }
 }
 
