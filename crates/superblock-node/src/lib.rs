@@ -30,6 +30,7 @@ pub mod server;
 mod snapshot;
 mod store_publisher;
 mod sync;
+mod token_bucket;
 
 pub use blocking::build_runtime;
 pub use clock::Clock;

@@ -1,7 +1,9 @@
-//! The addresses that a node can dial, with their backoff and bans.
+//! The addresses that a node can dial, with their backoff.
+//!
+//! Neither the cost of a choice nor the rate of retries depends on the number of addresses. See `journal/large-lists.md`.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     hash::Hash,
     net::{IpAddr, SocketAddr},
     time::Duration,
@@ -12,6 +14,7 @@ use superblock_wire::{NetworkGroup, PeerAddress, PublicKey};
 use tokio::time::Instant;
 
 use super::protocol::{GossipAddress, MAXIMUM_ADDRESS_COUNT};
+use crate::token_bucket::TokenBucket;
 
 /// The limit on discovered addresses.
 const CAPACITY: usize = 1024;
@@ -22,6 +25,11 @@ const MAXIMUM_FAILURE_COUNT: u32 = 8;
 const ADVERTISED_LIMIT: usize = 4;
 const ADVERTISED_LIFETIME: Duration = Duration::from_secs(60);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+/// The addresses of one queue that one choice examines.
+const MAXIMUM_SCAN_LENGTH: usize = 64;
+/// Failed seeds get 32 dials per second in total, and so do failed discovered addresses.
+const RETRY_INTERVAL: Duration = Duration::from_micros(31_250);
+const RETRY_BURST_COUNT: u32 = 128;
 
 #[derive(Default)]
 struct Entry {
@@ -47,41 +55,41 @@ impl From<IpAddr> for Source {
     }
 }
 
-fn group_elements<K: Hash + Eq, T>(elements: impl Iterator<Item = (K, T)>) -> impl Iterator<Item = Vec<T>> {
-    let mut groups: HashMap<K, Vec<T>> = HashMap::new();
-    elements.for_each(|(key, element)| groups.entry(key).or_default().push(element));
-    groups.into_values()
-}
-
 /// Returns the elements of the most frequent key.
 pub(super) fn select_largest_group<T>(elements: impl Iterator<Item = (Source, T)>) -> Vec<T> {
-    group_elements(elements).max_by_key(Vec::len).unwrap_or_default()
+    let mut groups: HashMap<Source, Vec<T>> = HashMap::new();
+    elements.for_each(|(source, element)| groups.entry(source).or_default().push(element));
+    groups.into_values().max_by_key(Vec::len).unwrap_or_default()
 }
 
-/// Returns the addresses in random order, with one of each source before the second of any. Each seed is a source.
-fn interleave_sources<'a>(
-    entries: impl Iterator<Item = (&'a PeerAddress, &'a Entry)>,
-) -> Vec<&'a PeerAddress> {
-    let groups = group_elements(entries.map(|(address, entry)| (entry.source.ok_or(address), address)));
-    let mut addresses = Vec::from_iter(groups.flat_map(|mut group| {
-        group.shuffle(&mut rand::rng());
-        group.into_iter().enumerate()
-    }));
-    addresses.shuffle(&mut rand::rng());
-    addresses.sort_by_key(|(index, _)| *index);
-    addresses.into_iter().map(|(_, address)| address).collect()
+/// Addresses in random order. One that has been examined moves to the back.
+type AddressQueue = VecDeque<PeerAddress>;
+
+fn insert_at_random_index(queue: &mut AddressQueue, address: PeerAddress) {
+    queue.push_back(address);
+    queue.swap(rand::random_range(..queue.len()), queue.len() - 1);
 }
 
 /// Seeds, which no failure removes, and discovered addresses.
 pub(super) struct AddressBook {
     own_key: PublicKey,
-    seed_count: usize,
     entries: HashMap<PeerAddress, Entry>,
+    /// These two partition the keys of `entries`. No queue of a source is empty.
+    seeds: AddressQueue,
+    sources: HashMap<Source, AddressQueue>,
+    /// For discovered addresses and for seeds.
+    retry_limits: [TokenBucket; 2],
 }
 
 impl AddressBook {
     pub fn new(own_key: PublicKey, seeds: &[PeerAddress]) -> Self {
-        let mut book = Self { own_key, seed_count: 0, entries: HashMap::new() };
+        let mut book = Self {
+            own_key,
+            entries: HashMap::new(),
+            seeds: AddressQueue::new(),
+            sources: HashMap::new(),
+            retry_limits: [TokenBucket::new(RETRY_INTERVAL, RETRY_BURST_COUNT); 2],
+        };
         book.replace_seeds(seeds);
         book
     }
@@ -89,14 +97,17 @@ impl AddressBook {
     /// Forgets the previous seeds.
     pub fn replace_seeds(&mut self, seeds: &[PeerAddress]) {
         self.entries.retain(|_, entry| entry.source.is_some());
+        self.seeds.clear();
         for seed in seeds {
-            self.entries.insert(seed.clone(), Entry::default());
+            self.remove_discovered(seed);
+            if self.entries.insert(seed.clone(), Entry::default()).is_none() {
+                insert_at_random_index(&mut self.seeds, seed.clone());
+            }
         }
-        self.seed_count = self.list_seeds().count();
     }
 
     pub fn list_seeds(&self) -> impl Iterator<Item = &PeerAddress> {
-        self.entries.iter().filter(|(_, entry)| entry.source.is_none()).map(|(address, _)| address)
+        self.seeds.iter()
     }
 
     /// Returns whether two addresses are one peer. Each machine with this node's key is a peer of its own,
@@ -121,8 +132,7 @@ impl AddressBook {
     /// Adds an address from the peer at `source_ip`.
     pub fn insert_discovered(&mut self, gossip: GossipAddress, source_ip: IpAddr) {
         if is_usable_by(gossip.socket_address, source_ip) {
-            let entry = Entry { source: Some(source_ip.into()), ..Entry::default() };
-            self.insert_entry(PeerAddress::new(gossip.key, gossip.socket_address), entry);
+            self.insert_entry(PeerAddress::new(gossip.key, gossip.socket_address), source_ip.into(), None);
         }
     }
 
@@ -133,84 +143,121 @@ impl AddressBook {
         if self.entries.contains_key(&address) || !is_usable_by(gossip.socket_address, source_ip) {
             return;
         }
-        let entries = self.entries.iter().filter(|(_, entry)| entry.source == Some(source));
-        let mut rivals =
-            Vec::from_iter(entries.filter_map(|(address, entry)| Some((entry.advertisement_time?, address))));
+        let addresses = self.sources.get(&source).into_iter().flatten();
+        let mut rivals = Vec::from_iter(
+            addresses.filter_map(|address| Some((self.entries[address].advertisement_time?, address))),
+        );
         if rivals.len() >= ADVERTISED_LIMIT && matches!(source, Source::Public(_)) {
             rivals.sort();
             let (oldest_time, oldest_address) = (rivals[0].0, rivals[0].1.clone());
             if now < oldest_time + ADVERTISED_LIFETIME {
                 return;
             }
-            self.entries.remove(&oldest_address);
+            self.remove_discovered(&oldest_address);
         }
-        self.insert_entry(
-            address,
-            Entry { source: Some(source), advertisement_time: Some(now), ..Entry::default() },
-        );
+        self.insert_entry(address, source, Some(now));
     }
 
     /// Adds listed or remembered `peers`. Failures remove them like other discovered addresses.
     pub fn insert_known(&mut self, peers: &[PeerAddress]) {
         for peer in peers {
-            self.insert_entry(
-                peer.clone().remove_signing_key(),
-                Entry { source: Some(Source::Known), ..Entry::default() },
-            );
+            self.insert_entry(peer.clone().remove_signing_key(), Source::Known, None);
         }
     }
 
     /// Returns whether there are seeds, and the last attempt or connection of each has failed.
     pub fn have_all_seeds_failed(&self) -> bool {
-        self.seed_count > 0
+        !self.seeds.is_empty()
             && self.entries.values().all(|entry| entry.source.is_some() || entry.failure_count > 0)
     }
 
     /// A full book evicts from its largest source, so one source cannot displace the others' addresses.
-    fn insert_entry(&mut self, address: PeerAddress, entry: Entry) {
+    fn insert_entry(&mut self, address: PeerAddress, source: Source, advertisement_time: Option<Instant>) {
         if address.key == self.own_key || self.entries.contains_key(&address) {
             return;
         }
-        if self.entries.len() >= self.seed_count + CAPACITY {
-            let discovered =
-                self.entries.iter().filter_map(|(address, entry)| Some((entry.source?, address)));
-            let evicted = select_largest_group(discovered).into_iter().choose(&mut rand::rng()).cloned();
-            self.entries.remove(&evicted.expect("a full book holds discovered addresses"));
+        if self.entries.len() >= self.seeds.len() + CAPACITY {
+            let largest_queue = self.sources.values().max_by_key(|queue| queue.len());
+            let evicted = largest_queue.and_then(|queue| queue.iter().choose(&mut rand::rng())).cloned();
+            self.remove_discovered(&evicted.expect("a full book holds discovered addresses"));
         }
-        self.entries.insert(address, entry);
+        insert_at_random_index(self.sources.entry(source).or_default(), address.clone());
+        self.entries.insert(address, Entry { source: Some(source), advertisement_time, ..Entry::default() });
     }
 
-    /// Returns random addresses without recent failures that the peer at `receiver_ip` can use.
+    /// Does nothing if `address` is a seed or unknown.
+    fn remove_discovered(&mut self, address: &PeerAddress) {
+        let Some(source) = self.entries.get(address).and_then(|entry| entry.source) else { return };
+        self.entries.remove(address);
+        let queue = self.sources.entry(source).or_default();
+        queue.retain(|other| other != address);
+        if queue.is_empty() {
+            self.sources.remove(&source);
+        }
+    }
+
+    /// Returns random addresses without recent failures that the peer at `receiver_ip` can use, with one of each source
+    /// before the second of any. Each seed is a source.
     pub fn sample_addresses(&self, receiver_ip: IpAddr) -> Vec<GossipAddress> {
-        let entries =
-            self.entries.iter().filter(|(_, entry)| entry.failure_count < MAXIMUM_FAILURE_COUNT / 2);
-        interleave_sources(entries)
-            .into_iter()
-            .filter_map(|address| {
-                Some(GossipAddress { key: address.key, socket_address: address.to_socket_address()? })
-            })
-            .filter(|gossip| is_usable_by(gossip.socket_address, receiver_ip))
-            .take(MAXIMUM_ADDRESS_COUNT)
-            .collect()
+        let rng = &mut rand::rng();
+        let seed_indexes =
+            rand::seq::index::sample(rng, self.seeds.len(), self.seeds.len().min(4 * MAXIMUM_ADDRESS_COUNT));
+        let mut groups = Vec::from_iter(
+            (seed_indexes.iter().map(|index| vec![&self.seeds[index]]))
+                .chain(self.sources.values().map(Vec::from_iter)),
+        );
+        groups.shuffle(rng);
+        let (mut groups, mut sample) = (VecDeque::from(groups), Vec::new());
+        while sample.len() < MAXIMUM_ADDRESS_COUNT
+            && let Some(mut group) = groups.pop_front()
+        {
+            while !group.is_empty() {
+                let address = group.swap_remove(rand::random_range(..group.len()));
+                if let Some(socket_address) = address.to_socket_address()
+                    && self.entries[address].failure_count < MAXIMUM_FAILURE_COUNT / 2
+                    && is_usable_by(socket_address, receiver_ip)
+                {
+                    sample.push(GossipAddress { key: address.key, socket_address });
+                    groups.push_back(group);
+                    break;
+                }
+            }
+        }
+        sample
     }
 
-    /// Returns a random seed, or a random discovered address, that `is_eligible` and whose backoff,
-    /// capped at `maximum_backoff`, has passed.
+    /// Returns the next seed, or the next address of a random source, that `is_eligible` and whose backoff,
+    /// capped at `maximum_backoff`, has passed. A failed address at the front of a queue blocks it until the retry limit permits a dial.
     pub fn choose_address(
-        &self,
+        &mut self,
         is_seed: bool,
         now: Instant,
         maximum_backoff: Duration,
         is_eligible: impl Fn(&PeerAddress) -> bool,
     ) -> Option<PeerAddress> {
-        let is_due = |entry: &Entry| {
-            let backoff = (INITIAL_BACKOFF * (1 << entry.failure_count.min(16))).min(maximum_backoff);
-            entry.last_failure_time.is_none_or(|time| now >= time + backoff)
+        let (entries, retry_limit) = (&self.entries, &mut self.retry_limits[usize::from(is_seed)]);
+        let mut take_address = |queue: &mut AddressQueue| {
+            for _ in 0..queue.len().min(MAXIMUM_SCAN_LENGTH) {
+                let entry = &entries[&queue[0]];
+                let backoff = (INITIAL_BACKOFF * (1 << entry.failure_count.min(16))).min(maximum_backoff);
+                let is_chosen = entry.last_failure_time.is_none_or(|time| now >= time + backoff)
+                    && is_eligible(&queue[0]);
+                if is_chosen && entry.failure_count > 0 && !retry_limit.take_token(now) {
+                    return None;
+                }
+                queue.rotate_left(1);
+                if is_chosen {
+                    return queue.back().cloned();
+                }
+            }
+            None
         };
-        let entries = self.entries.iter().filter(|(address, entry)| {
-            entry.source.is_none() == is_seed && is_due(entry) && is_eligible(address)
-        });
-        interleave_sources(entries).first().copied().cloned()
+        if is_seed {
+            return take_address(&mut self.seeds);
+        }
+        let mut queues = Vec::from_iter(self.sources.values_mut());
+        queues.shuffle(&mut rand::rng());
+        queues.into_iter().find_map(take_address)
     }
 
     /// Starts the backoff of `address` at `time`.
@@ -225,8 +272,8 @@ impl AddressBook {
         entry.failure_count = if was_stable { 0 } else { entry.failure_count.saturating_add(1) };
         entry.last_failure_time = Some(now);
         let failure_count = entry.failure_count;
-        if entry.source.is_some() && failure_count >= MAXIMUM_FAILURE_COUNT {
-            self.entries.remove(address);
+        if failure_count >= MAXIMUM_FAILURE_COUNT {
+            self.remove_discovered(address);
         }
         failure_count
     }
@@ -273,6 +320,50 @@ mod tests {
         let mut key = PublicKey([1; 32]);
         key.0[..4].copy_from_slice(&index.to_be_bytes());
         GossipAddress { key, socket_address: socket_address.parse().unwrap() }
+    }
+
+    /// Returns a book whose `count` addresses are seeds, or else known peers.
+    fn create_large_book(count: u32, is_seed: bool) -> AddressBook {
+        let gossips = (0..count).map(|index| create_gossip(index, "23.0.0.1:1"));
+        let addresses =
+            Vec::from_iter(gossips.map(|gossip| PeerAddress::new(gossip.key, gossip.socket_address)));
+        let mut book = AddressBook::new(PublicKey([0; 32]), if is_seed { &addresses } else { &[] });
+        book.insert_known(&addresses);
+        book
+    }
+
+    #[test]
+    fn choice_examines_a_bounded_number_of_addresses() {
+        for (is_seed, is_eligible) in [(true, true), (true, false), (false, true), (false, false)] {
+            let (mut book, call_count) = (create_large_book(1000, is_seed), std::cell::Cell::new(0));
+            let address = book.choose_address(is_seed, Instant::now(), Duration::ZERO, |_| {
+                call_count.set(call_count.get() + 1);
+                is_eligible
+            });
+            assert_eq!(
+                (address.is_some(), call_count.get()),
+                (is_eligible, if is_eligible { 1 } else { 64 })
+            );
+        }
+    }
+
+    #[test]
+    fn refusing_addresses_get_one_immediate_dial_and_then_share_32_per_second() {
+        for is_seed in [true, false] {
+            let (mut book, start_time) = (create_large_book(1000, is_seed), Instant::now());
+            let mut dial_addresses = |second| {
+                let (now, mut addresses) = (start_time + Duration::from_secs(second), Vec::new());
+                while let Some(address) = book.choose_address(is_seed, now, Duration::from_secs(1), |_| true)
+                {
+                    book.record_disconnection(&address, false, now);
+                    addresses.push(address);
+                }
+                addresses
+            };
+            let rounds = Vec::from_iter((0..30).map(&mut dial_addresses));
+            assert_eq!(Vec::from_iter(rounds[..4].iter().map(Vec::len)), [1000, 128, 32, 32]);
+            assert_eq!(std::collections::HashSet::<_>::from_iter(rounds[1..].iter().flatten()).len(), 1000);
+        }
     }
 
     #[test]

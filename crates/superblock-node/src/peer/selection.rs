@@ -39,12 +39,44 @@ enum Identity {
     Inbound(IpAddr),
 }
 
+/// The end time of each ban.
+#[derive(Default)]
+struct Bans(HashMap<Identity, Instant>);
+
+impl Bans {
+    fn contains(&self, identity: Identity, now: Instant) -> bool {
+        self.0.get(&identity).is_some_and(|deadline| *deadline > now)
+    }
+}
+
+/// What the connections and the unfinished dials occupy. Outbound peers have distinct keys, and discovered ones also
+/// distinct network groups.
+#[derive(Default)]
+struct Conflicts {
+    keys: Vec<PublicKey>,
+    /// The addresses with this node's key, each of which is a peer of its own.
+    replicas: Vec<PeerAddress>,
+    groups: Vec<NetworkGroup>,
+}
+
+impl Conflicts {
+    fn permits_dial(&self, address: &PeerAddress) -> bool {
+        !self.keys.contains(&address.key)
+            && !self.replicas.contains(address)
+            && get_network_group(address).is_none_or(|group| !self.groups.contains(&group))
+    }
+}
+
+fn get_network_group(address: &PeerAddress) -> Option<NetworkGroup> {
+    NetworkGroup::from_ip_address(address.to_socket_address()?.ip())
+}
+
 pub(super) struct PeerSelector {
     config: PeerConfig,
     pub book: AddressBook,
     /// The unfinished outbound attempts with their start times.
     pub dials: HashMap<PeerAddress, Instant>,
-    ban_deadlines: HashMap<Identity, Instant>,
+    bans: Bans,
     next_rotation_time: Instant,
     next_probe_time: Instant,
     next_seed_probe_time: Instant,
@@ -65,7 +97,7 @@ impl PeerSelector {
             config,
             book,
             dials: HashMap::new(),
-            ban_deadlines: HashMap::new(),
+            bans: Bans::default(),
             next_rotation_time,
             next_probe_time: now + draw_rotation_delay(&config),
             next_seed_probe_time: now,
@@ -101,8 +133,10 @@ impl PeerSelector {
         };
         let address = [prefers_seed, !prefers_seed].into_iter().find_map(|is_seed| {
             let backoff = if is_seed { MAXIMUM_SEED_BACKOFF } else { MAXIMUM_DISCOVERED_BACKOFF };
-            self.book
-                .choose_address(is_seed, now, backoff, |address| self.can_dial(address, is_seed, peers, now))
+            let conflicts = self.list_conflicts(is_seed, peers);
+            self.book.choose_address(is_seed, now, backoff, |address| {
+                conflicts.permits_dial(address) && !self.bans.contains(Identity::Outbound(address.key), now)
+            })
         })?;
         self.lost_seed_count = self.lost_seed_count.saturating_sub(1);
         self.dials.insert(address.clone(), now);
@@ -111,7 +145,9 @@ impl PeerSelector {
 
     /// Records the attempt at `address` that a monitor needs, unless that key is connected, being dialed or banned.
     pub fn begin_requested_dial(&mut self, address: &PeerAddress, peers: &[Arc<Peer>], now: Instant) -> bool {
-        let can_dial = !self.dials.contains_key(address) && self.can_dial(address, true, peers, now);
+        let can_dial = !self.dials.contains_key(address)
+            && self.list_conflicts(true, peers).permits_dial(address)
+            && !self.bans.contains(Identity::Outbound(address.key), now);
         if can_dial {
             self.dials.insert(address.clone(), now);
             self.requested_keys.insert(address.key);
@@ -206,25 +242,23 @@ impl PeerSelector {
         self.lost_seed_count += usize::from(self.book.is_seed(address));
     }
 
-    /// Outbound peers have distinct keys, and discovered ones also distinct network groups.
-    fn can_dial(&self, address: &PeerAddress, is_seed: bool, peers: &[Arc<Peer>], now: Instant) -> bool {
-        let get_group =
-            |address: &PeerAddress| NetworkGroup::from_ip_address(address.to_socket_address()?.ip());
-        let group = get_group(address).filter(|_| !is_seed);
-        let conflicts = |other: &PeerAddress, other_group| {
-            self.book.is_same_peer(address, other) || (group.is_some() && group == other_group)
-        };
-        let conflicts_with_peer = |peer: &Arc<Peer>| {
-            let peer_group = || NetworkGroup::from_ip_address(peer.socket_address.ip());
-            peer.address.as_ref().is_some_and(|other| conflicts(other, peer_group()))
-        };
+    /// Returns what a dial of a seed, or else of a discovered address, must differ from.
+    fn list_conflicts(&self, is_seed: bool, peers: &[Arc<Peer>]) -> Conflicts {
+        let connections = peers.iter().filter_map(|peer| {
+            Some((peer.address.as_ref()?, NetworkGroup::from_ip_address(peer.socket_address.ip())))
+        });
         // A gossiped address that pairs a seed's key with a silent host must not block that seed.
-        let conflicts_with_dial = |other: &PeerAddress| {
-            (!is_seed || self.book.is_seed(other)) && conflicts(other, get_group(other))
-        };
-        !self.is_banned(Identity::Outbound(address.key), now)
-            && !peers.iter().any(conflicts_with_peer)
-            && !self.dials.keys().any(conflicts_with_dial)
+        let dials = self.dials.keys().filter(|address| !is_seed || self.book.is_seed(address));
+        let mut conflicts = Conflicts::default();
+        for (address, group) in connections.chain(dials.map(|address| (address, get_network_group(address))))
+        {
+            match self.book.has_own_key(address) {
+                true => conflicts.replicas.push(address.clone()),
+                false => conflicts.keys.push(address.key),
+            }
+            conflicts.groups.extend(group.filter(|_| !is_seed));
+        }
+        conflicts
     }
 
     fn count_seeds<'a>(&self, addresses: impl IntoIterator<Item = &'a PeerAddress>) -> usize {
@@ -278,21 +312,17 @@ impl PeerSelector {
     pub fn ban_peer(&mut self, address: Option<&PeerAddress>, ip_address: Option<IpAddr>, now: Instant) {
         let inbound_identity =
             ip_address.filter(|ip_address| !ip_address.is_loopback()).map(Identity::Inbound);
-        self.ban_deadlines.retain(|_, deadline| *deadline > now);
+        self.bans.0.retain(|_, deadline| *deadline > now);
         if let Some(identity) = address.map(|address| Identity::Outbound(address.key)).or(inbound_identity)
-            && (self.ban_deadlines.len() < MAXIMUM_BAN_COUNT
+            && (self.bans.0.len() < MAXIMUM_BAN_COUNT
                 || address.is_some_and(|address| self.book.is_seed(address)))
         {
-            self.ban_deadlines.insert(identity, now + BAN_DURATION);
+            self.bans.0.insert(identity, now + BAN_DURATION);
         }
     }
 
     pub fn accepts_inbound(&self, ip_address: IpAddr, now: Instant) -> bool {
-        self.config.inbound_limit > 0 && !self.is_banned(Identity::Inbound(ip_address), now)
-    }
-
-    fn is_banned(&self, identity: Identity, now: Instant) -> bool {
-        self.ban_deadlines.get(&identity).is_some_and(|deadline| *deadline > now)
+        self.config.inbound_limit > 0 && !self.bans.contains(Identity::Inbound(ip_address), now)
     }
 }
 

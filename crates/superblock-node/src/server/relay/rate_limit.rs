@@ -5,26 +5,21 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use crate::token_bucket::TokenBucket;
+
 /// 500 datagrams per second. A machine with the default batch interval sends 20.
 const TOKEN_INTERVAL: Duration = Duration::from_millis(2);
 const BURST_COUNT: u32 = 128;
 
-/// A token bucket, stored as the time at which it is full again.
-pub(super) struct RateLimit(Mutex<Instant>);
+pub(super) struct RateLimit(Mutex<TokenBucket>);
 
 impl RateLimit {
     pub(super) fn new() -> Self {
-        Self(Mutex::new(Instant::now()))
+        Self(Mutex::new(TokenBucket::new(TOKEN_INTERVAL, BURST_COUNT)))
     }
 
     pub(super) fn take_token(&self, now: Instant) -> bool {
-        let mut full_time = self.0.lock();
-        let next_full_time = now.max(*full_time) + TOKEN_INTERVAL;
-        let has_token = next_full_time <= now + BURST_COUNT * TOKEN_INTERVAL;
-        if has_token {
-            *full_time = next_full_time;
-        }
-        has_token
+        self.0.lock().take_token(now)
     }
 
     /// While a socket's reader waits here, the kernel drops the excess.
