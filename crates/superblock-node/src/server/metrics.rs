@@ -2,7 +2,7 @@
 
 use std::{
     ops::Sub,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, Weak, atomic::AtomicU64},
     time::Duration,
 };
 
@@ -11,10 +11,14 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge, histogram::Histogram},
     registry::Registry,
 };
+use superblock_chain::Work;
 use superblock_wire::Request;
 
 use super::{
-    ListStatus, client_counter::ClientCounter, connection_table::TableMetrics, relay::RelayMetrics,
+    ListStatus,
+    client_counter::ClientCounter,
+    connection_table::TableMetrics,
+    relay::{Directory, RelayMetrics},
     scheduler::Class,
 };
 use crate::metrics::create_duration_histogram;
@@ -160,7 +164,7 @@ struct Metrics {
     table: TableMetrics,
     relay: RelayMetrics,
     clients: ClientCounter,
-    list_status: Mutex<ListStatus>,
+    directory: Mutex<Weak<Directory>>,
     is_listed: Gauge,
     served_count: Counter,
     refused_counts: Family<Label, Counter>,
@@ -196,7 +200,7 @@ impl Default for ServerMetrics {
             table,
             relay: RelayMetrics::default(),
             clients: ClientCounter::default(),
-            list_status: Mutex::default(),
+            directory: Mutex::default(),
             is_listed: Gauge::default(),
             served_count: Counter::default(),
             refused_counts,
@@ -294,13 +298,14 @@ impl ServerMetrics {
         self.0.refused_counts.get_or_create_owned(&[("reason", REFUSAL_LABELS[refusal as usize])])
     }
 
-    pub(crate) fn get_list_status(&self) -> ListStatus {
-        self.0.list_status.lock().clone()
+    pub(crate) fn build_list_status(&self, local_work: Work) -> ListStatus {
+        let directory = self.0.directory.lock().upgrade();
+        directory.unwrap_or_default().build_list_status(local_work)
     }
 
-    pub(super) fn record_list_status(&self, status: ListStatus) {
-        self.0.is_listed.set(status.local_role.is_some().into());
-        *self.0.list_status.lock() = status;
+    pub(super) fn record_directory(&self, directory: &Arc<Directory>) {
+        self.0.is_listed.set(directory.local_role.is_some().into());
+        *self.0.directory.lock() = Arc::downgrade(directory);
     }
 
     pub(super) fn clients(&self) -> &ClientCounter {

@@ -68,8 +68,6 @@ pub(super) async fn monitor_server(server: Arc<Server>, datagram_socket: OwnedFd
             .metrics
             .record_events(Event::DroppedSyn, listener_drops.take_count() * usize::from(is_limited));
         server.metrics.clients().remove_expired(Instant::now());
-        let (key, work) = (server.key_pair.public_key(), server.node.load_snapshot().tip().work);
-        server.metrics.record_list_status(server.relay.update_list_status(key, work));
     }
 }
 

@@ -29,7 +29,8 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
     let (node, snapshot) = (&state.node, state.node.load_snapshot());
     let (consensus, proof, tip) = (snapshot.view().consensus(), snapshot.prover().proof(), snapshot.tip());
     let now = node.clock().read_time().as_secs();
-    let (list, activity) = (state.server_metrics.get_list_status(), state.traffic.measure_recent_activity());
+    let (list, activity) =
+        (state.server_metrics.build_list_status(tip.work), state.traffic.measure_recent_activity());
     let counts = activity.counts;
     let report = node.monitor().create_report();
     let outlook = WalletOutlook::new(&list, report.as_ref());

@@ -3,10 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use superblock_wire::relay::{KeyPrefix, shorten_key};
+use superblock_wire::{
+    PublicKey,
+    relay::{KeyPrefix, shorten_key},
+};
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{machine::Machine, peer::Peer};
+use super::{machine::Machine, peer::Peer, probe_cursor::ProbeCursor};
 use crate::{
     peer_list::{ActiveList, Role},
     server::Server,
@@ -18,8 +21,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Directory {
+pub(in crate::server) struct Directory {
     list: Arc<ActiveList>,
+    pub local_key: Option<PublicKey>,
     /// The role of the local key in `list`. Only with one do wallets ask this node, and peers open links for it.
     pub local_role: Option<Role>,
     /// The sorted key prefixes of `peers`.
@@ -43,13 +47,6 @@ impl Directory {
     pub(super) fn find_peer(&self, prefix: &KeyPrefix) -> Option<&Arc<Peer>> {
         self.find_index(prefix).map(|index| &self.peers[index])
     }
-
-    fn select_probe_target(&self) -> Option<(Arc<Peer>, Arc<Machine>)> {
-        let machines = self.peers.iter().flat_map(|peer| std::iter::repeat(peer).zip(peer.list_machines()));
-        let (peer, machine) = machines.min_by_key(|(_, machine)| machine.get_request_time())?;
-        let is_due = machine.get_request_time().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL);
-        (self.local_role.is_some() && is_due).then(|| (peer.clone(), machine))
-    }
 }
 
 /// Adopts a changed list. A peer with unchanged addresses keeps its sockets and its state.
@@ -62,7 +59,8 @@ fn update_directory(server: &Server) {
     for (role, address) in list.list_addresses() {
         groups.entry(address.key).or_insert((role, Vec::new())).1.push(address.clone());
     }
-    let local_role = groups.remove(&server.key_pair.public_key()).map(|(role, _)| role);
+    let local_key = server.key_pair.public_key();
+    let local_role = groups.remove(&local_key).map(|(role, _)| role);
     let peers = groups.into_iter().map(|(key, (role, addresses))| {
         let prefix = shorten_key(&key);
         let unchanged_peer = previous
@@ -76,7 +74,19 @@ fn update_directory(server: &Server) {
         (u64::from_be_bytes(prefix), peer)
     });
     let (prefixes, peers) = peers.unzip();
-    server.relay.directory.store(Arc::new(Directory { list, local_role, prefixes, peers }));
+    let directory = Arc::new(Directory { list, local_key: Some(local_key), local_role, prefixes, peers });
+    server.relay.directory.store(directory.clone());
+    server.metrics.record_directory(&directory);
+    let metrics = server.metrics.relay();
+    metrics.peer_count.set(directory.list_role(Role::Peer).count() as i64);
+    metrics.monitor_count.set(directory.list_role(Role::Monitor).count() as i64);
+}
+
+fn list_due_machines(peer: &Arc<Peer>) -> Vec<(Arc<Peer>, Arc<Machine>)> {
+    let is_due = |machine: &Arc<Machine>| {
+        machine.get_request_time().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL)
+    };
+    peer.list_machines().filter(is_due).map(|machine| (peer.clone(), machine)).collect()
 }
 
 /// Adopts the node's list at once. The result follows its changes, and probes idle machines, so that their links
@@ -85,21 +95,18 @@ pub(in crate::server) fn maintain_directory(server: Arc<Server>) -> impl Future<
     update_directory(&server);
     async move {
         let (server, mut ticks, mut probes) = (&server, interval(TICK_INTERVAL), FuturesUnordered::new());
+        let mut cursor = ProbeCursor::new();
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 Some(_) = probes.next() => continue,
                 _ = ticks.tick() => update_directory(server),
             }
-            let (directory, metrics) = (server.relay.directory.load(), server.metrics.relay());
-            let count_unresponsive =
-                |role| directory.list_role(role).filter(|peer| !peer.is_responsive()).count() as i64;
-            metrics.peer_count.set(directory.list_role(Role::Peer).count() as i64);
-            metrics.unresponsive_count.set(count_unresponsive(Role::Peer));
-            metrics.monitor_count.set(directory.list_role(Role::Monitor).count() as i64);
-            metrics.unresponsive_monitor_count.set(count_unresponsive(Role::Monitor));
-            if let Some((peer, machine)) = directory.select_probe_target() {
-                metrics.probe_count.inc();
+            let directory = server.relay.directory.load();
+            if directory.local_role.is_some()
+                && let Some((peer, machine)) = cursor.select_target(directory.get_peers(), list_due_machines)
+            {
+                server.metrics.relay().probe_count.inc();
                 probes
                     .push(async move { peer.fetch_first_claim(server, rand::random(), Some(machine)).await });
             }

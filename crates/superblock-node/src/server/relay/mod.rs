@@ -10,6 +10,7 @@ mod listed_machine;
 mod machine;
 mod metrics;
 mod peer;
+mod probe_cursor;
 mod queue;
 mod rate_limit;
 mod statement;
@@ -32,10 +33,13 @@ use tokio::{
 
 use self::{
     batch::{Answer, run_batch},
-    directory::Directory,
     queue::RequestQueue,
 };
-pub(super) use self::{directory::maintain_directory, inbound::InboundLinks, metrics::RelayMetrics};
+pub(super) use self::{
+    directory::{Directory, maintain_directory},
+    inbound::InboundLinks,
+    metrics::RelayMetrics,
+};
 pub(crate) use self::{
     listed_machine::{ListedMachine, ListedMachines},
     statement::Statement,

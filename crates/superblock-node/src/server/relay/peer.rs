@@ -8,6 +8,7 @@ use std::{
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
 use superblock_chain::{BlockReference, Work};
 use superblock_net::dial;
 use superblock_wire::{
@@ -40,8 +41,8 @@ pub(super) struct Peer {
     /// Set by [`Self::open_machines`].
     machines: OnceLock<ResolvedMachines>,
     outcomes: Mutex<Outcomes>,
-    /// The time and the work of its oldest claim that the node has not reached, for the status page.
-    pub oldest_heavier_claim: Mutex<Option<(Instant, Work)>>,
+    /// Counts this peer while it is not responsive.
+    unresponsive_count: Gauge,
 }
 
 struct ResolvedMachines {
@@ -56,11 +57,41 @@ struct Outcomes {
     timed_out: Option<Instant>,
     /// With the local tip of that time.
     last_statement: Option<(Statement, BlockReference)>,
+    /// The time and the work of the oldest claim that the node had not reached at the last statement.
+    oldest_heavier_claim: Option<(Instant, Work)>,
+}
+
+impl Outcomes {
+    fn is_responsive(&self) -> bool {
+        self.answered >= self.timed_out
+    }
+
+    fn record_answer(&mut self, start_time: Instant, statement: Statement, local_tip: BlockReference) {
+        let work = statement.get_unverified_claim().0.tip.header.work;
+        let older_claim =
+            self.oldest_heavier_claim.filter(|(_, work)| self.is_responsive() && *work > local_tip.work);
+        self.oldest_heavier_claim =
+            (work > local_tip.work).then(|| older_claim.unwrap_or((Instant::now(), work)));
+        self.answered = Some(start_time).max(self.answered);
+        self.last_statement = Some((statement, local_tip));
+    }
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        self.unresponsive_count.dec_by((!self.is_responsive()).into());
+    }
 }
 
 impl Peer {
     pub(super) fn new(server: &Server, key: PublicKey, role: Role, addresses: Vec<PeerAddress>) -> Self {
         let signing_key = addresses.iter().find_map(|address| address.signing_key);
+        let unresponsive_count = match role {
+            Role::Peer => server.metrics.relay().unresponsive_count.clone(),
+            Role::Monitor => server.metrics.relay().unresponsive_monitor_count.clone(),
+            Role::Entry => Gauge::default(),
+        };
+        unresponsive_count.inc_by(signing_key.is_none().into());
         Self {
             key,
             role,
@@ -76,7 +107,7 @@ impl Peer {
             inbound_limit: Arc::new(RateLimit::new()),
             inbound_links: Mutex::default(),
             outcomes: Mutex::default(),
-            oldest_heavier_claim: Mutex::default(),
+            unresponsive_count,
         }
     }
 
@@ -105,8 +136,20 @@ impl Peer {
 
     /// Returns whether a batch should wait for this peer's statement.
     pub(super) fn is_responsive(&self) -> bool {
-        let outcomes = self.outcomes.lock();
-        self.signing_key.is_some() && outcomes.answered >= outcomes.timed_out
+        self.signing_key.is_some() && self.outcomes.lock().is_responsive()
+    }
+
+    fn update_outcomes(&self, update: impl FnOnce(&mut Outcomes)) {
+        let outcomes = &mut *self.outcomes.lock();
+        let was_responsive = outcomes.is_responsive();
+        update(outcomes);
+        if self.signing_key.is_some() {
+            self.unresponsive_count.inc_by(i64::from(was_responsive) - i64::from(outcomes.is_responsive()));
+        }
+    }
+
+    pub(super) fn get_oldest_heavier_claim(&self) -> Option<(Instant, Work)> {
+        self.outcomes.lock().oldest_heavier_claim
     }
 
     pub(super) fn get_last_statement(&self) -> Option<(Statement, BlockReference)> {
@@ -176,15 +219,14 @@ impl Peer {
             tokio::select! {
                 biased;
                 Some(answer) = requests.next() => {
-                    let outcomes = &mut *self.outcomes.lock();
-                    outcomes.answered = Some(start_time).max(outcomes.answered);
-                    outcomes.last_statement = Some((answer.1.clone(), server.node.load_snapshot().tip()));
+                    let local_tip = server.node.load_snapshot().tip();
+                    self.update_outcomes(|outcomes| outcomes.record_answer(start_time, answer.1.clone(), local_tip));
                     return Some(answer);
                 }
                 () = sleep_until(retry_time) => machine.iter().for_each(|machine| machine.record_timeout()),
             }
         }
-        self.outcomes.lock().timed_out = Some(start_time);
+        self.update_outcomes(|outcomes| outcomes.timed_out = Some(start_time));
         None
     }
 

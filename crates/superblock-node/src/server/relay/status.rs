@@ -6,7 +6,7 @@ use superblock_chain::{BlockReference, Work};
 use superblock_wire::{Marks, PeerAddress, PublicKey};
 use tokio::time::Instant;
 
-use super::{Relay, peer::Peer};
+use super::{Directory, peer::Peer};
 use crate::peer_list::Role;
 
 /// A claim of more work counts as unserved if the node has not reached it in this time.
@@ -45,21 +45,15 @@ impl ListStatus {
     }
 }
 
-impl Relay {
-    /// Must be called periodically, because it times the claims of more than `local_work`.
-    pub(in crate::server) fn update_list_status(&self, local_key: PublicKey, local_work: Work) -> ListStatus {
-        let (directory, now) = (self.directory.load(), Instant::now());
+impl Directory {
+    pub(in crate::server) fn build_list_status(&self, local_work: Work) -> ListStatus {
+        let now = Instant::now();
         let describe_key = |peer: &Arc<Peer>| {
             let has_signing_key = peer.addresses.iter().any(|address| address.signing_key.is_some());
-            let is_responsive =
-                (directory.local_role.is_some() && has_signing_key).then(|| peer.is_responsive());
+            let is_responsive = (self.local_role.is_some() && has_signing_key).then(|| peer.is_responsive());
             let (statement, local_tip) =
                 peer.get_last_statement().filter(|_| is_responsive == Some(true)).unzip();
             let claim = statement.as_ref().map(|statement| statement.get_unverified_claim().0);
-            let heavier_work = claim.map(|claim| claim.tip.header.work).filter(|work| *work > local_work);
-            let oldest_claim = &mut *peer.oldest_heavier_claim.lock();
-            *oldest_claim = heavier_work
-                .map(|work| oldest_claim.filter(|(_, work)| *work > local_work).unwrap_or((now, work)));
             let attestation = statement.as_ref().and_then(|statement| statement.as_attestation());
             let attestation = attestation.map(|signed| signed.get_unverified_attestation());
             ListedKey {
@@ -68,14 +62,17 @@ impl Relay {
                 claim: claim
                     .map(|claim| (claim.tip.header.to_reference(claim.tip.compute_hash()), claim.is_ready)),
                 local_tip,
-                is_unserved: oldest_claim.is_some_and(|(time, _)| now >= time + SERVICE_TIMEOUT),
+                is_unserved: claim.is_some()
+                    && peer
+                        .get_oldest_heavier_claim()
+                        .is_some_and(|(time, work)| work > local_work && now >= time + SERVICE_TIMEOUT),
                 marks: attestation
                     .filter(|attestation| attestation.claim.is_ready)
                     .map(|attestation| attestation.marks.clone()),
             }
         };
         let [peers, monitors] =
-            [Role::Peer, Role::Monitor].map(|role| directory.list_role(role).map(describe_key).collect());
-        ListStatus { local_key: Some(local_key), local_role: directory.local_role, peers, monitors }
+            [Role::Peer, Role::Monitor].map(|role| self.list_role(role).map(describe_key).collect());
+        ListStatus { local_key: self.local_key, local_role: self.local_role, peers, monitors }
     }
 }
