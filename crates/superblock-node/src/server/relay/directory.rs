@@ -7,7 +7,7 @@ use superblock_wire::{
     PublicKey,
     relay::{KeyPrefix, shorten_key},
 };
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::{machine::Machine, peer::Peer, probe_cursor::ProbeCursor};
 use crate::{
@@ -69,7 +69,7 @@ fn update_directory(server: &Server) {
             .cloned();
         let peer = unchanged_peer.unwrap_or_else(|| Arc::new(Peer::new(server, key, role, addresses)));
         if local_role.is_some() {
-            peer.open_machines(&server.relay);
+            peer.start_resolvers(&server.relay);
         }
         (u64::from_be_bytes(prefix), peer)
     });
@@ -102,6 +102,7 @@ pub(in crate::server) fn maintain_directory(server: Arc<Server>) -> impl Future<
                 Some(_) = probes.next() => continue,
                 _ = ticks.tick() => update_directory(server),
             }
+            server.relay.socket_pool.close_idle_sockets(Instant::now());
             let directory = server.relay.directory.load();
             if directory.local_role.is_some()
                 && let Some((peer, machine)) = cursor.select_target(directory.get_peers(), list_due_machines)

@@ -6,7 +6,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use parking_lot::Mutex;
-use superblock_wire::datagram::{DatagramResponder, MAXIMUM_DATAGRAM_SIZE, PeerAuthenticator, PeerRequest};
+use superblock_wire::datagram::{DatagramResponder, MAXIMUM_DATAGRAM_SIZE, PeerRequest};
 use tokio::{
     net::UdpSocket,
     task::JoinSet,
@@ -26,7 +26,7 @@ use crate::{
 /// The links of one key. One more replaces the least recently used.
 const MAXIMUM_LINK_COUNT: usize = 16;
 /// A link closes this long after its last authenticated request.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
 struct Link {
     address: SocketAddr,
@@ -59,7 +59,7 @@ impl InboundLinks {
         let (directory, now) = (self.server.relay.directory.load(), Instant::now());
         let peer = directory.find_peer(&request.sender).filter(|peer| {
             self.responder.verify_cookie(request.cookie, path.client, self.start_time.elapsed())
-                && peer.authenticator.verify_request(&request)
+                && peer.get_authenticator(&self.server).verify_request(&request)
         })?;
         let links = &mut peer.inbound_links.lock().0;
         links.retain(|link| now < *link.expiry_time.lock());
@@ -73,17 +73,19 @@ impl InboundLinks {
             .open_connected_socket(path)
             .inspect_err(|error| tracing::debug!(address = %path.client, %error, "cannot open a relay link"))
             .ok()?;
-        let expiry_time = Arc::new(Mutex::new(now + IDLE_TIMEOUT));
-        let reader = self.clone().serve_link(
-            socket,
-            request,
-            peer.authenticator.clone(),
-            peer.inbound_limit.clone(),
-            expiry_time.clone(),
-        );
+        let expiry_time = Arc::new(Mutex::new(now + LINK_IDLE_TIMEOUT));
+        let reader =
+            self.clone().serve_link(socket, request, peer.inbound_limit.clone(), expiry_time.clone());
         self.server.metrics.relay().link_count.inc();
         links.push(Link { address: path.client, expiry_time, _reader: JoinSet::from_iter([reader]) });
         Some(())
+    }
+
+    /// A link accepts any listed sender: nodes that share an IP address can get each other's closed ports.
+    fn verify_request(&self, request: &PeerRequest) -> bool {
+        let directory = self.server.relay.directory.load();
+        let peer = directory.find_peer(&request.sender);
+        peer.is_some_and(|peer| peer.get_authenticator(&self.server).verify_request(request))
     }
 
     /// Signs the root by itself, so that the claim has no path for every client of the batch to receive.
@@ -100,7 +102,6 @@ impl InboundLinks {
         self,
         socket: UdpSocket,
         first_request: PeerRequest,
-        authenticator: Arc<PeerAuthenticator>,
         limit: Arc<RateLimit>,
         expiry_time: Arc<Mutex<Instant>>,
     ) {
@@ -108,14 +109,14 @@ impl InboundLinks {
         let (mut request, mut buffer) = (Some(first_request), [0; MAXIMUM_DATAGRAM_SIZE]);
         loop {
             if let Some(request) = request {
-                *expiry_time.lock() = Instant::now() + IDLE_TIMEOUT;
+                *expiry_time.lock() = Instant::now() + LINK_IDLE_TIMEOUT;
                 socket.send(&self.build_reply(address, &request)).await.ok();
             }
             let deadline = *expiry_time.lock();
             let Ok(result) = timeout_at(deadline, socket.recv(&mut buffer)).await else { return };
             limit.wait_for_token().await;
             request = result.ok().and_then(|length| PeerRequest::decode(&buffer[..length]));
-            request = request.filter(|request| authenticator.verify_request(request));
+            request = request.filter(|request| self.verify_request(request));
         }
     }
 }

@@ -51,6 +51,9 @@ impl ListedMachine {
 
     /// Returns a claim request that obtains a cookie on any socket, and that the machine counts as no wallet's.
     pub fn encode_cookie_request(&self, tag: Tag, nonce: Nonce) -> Vec<u8> {
-        self.peer.authenticator.create_request(Subject::Claim, tag, nonce, Cookie::default()).encode()
+        self.peer
+            .get_authenticator(&self.server)
+            .create_request(Subject::Claim, tag, nonce, Cookie::default())
+            .encode()
     }
 }

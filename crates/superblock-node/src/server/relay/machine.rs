@@ -1,30 +1,29 @@
 //! The socket that asks one machine of a peer, and what its answers show.
 //!
 //! The socket is connected and has a port of its own, so only that machine can fill its buffer. A connected socket
-//! keeps its source address, so it is replaced when the host's address changes.
+//! keeps its source address, so it is replaced when the host's address changes. It is open only while it is in use.
 
 use std::{
     collections::HashMap,
     io,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
+    net::SocketAddr,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use parking_lot::Mutex;
-use superblock_net::dial;
 use superblock_wire::{
     Claim, ClaimDetails,
     datagram::{Cookie, DatagramReply, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, Subject, Tag},
 };
 use tokio::{
     net::UdpSocket,
-    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    sync::{OwnedSemaphorePermit, oneshot},
     task::JoinSet,
     time::Instant,
 };
 
-use super::{Statement, rate_limit::RateLimit};
+use super::{Statement, inbound::LINK_IDLE_TIMEOUT, rate_limit::RateLimit, socket_pool::SocketPool};
 
 /// The retransmission timeout before the first answer.
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(80);
@@ -32,6 +31,8 @@ const INITIAL_TIMEOUT: Duration = Duration::from_millis(80);
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(20);
 /// Machines with this many consecutive timeouts are asked in turn.
 const MAXIMUM_TIMEOUT_COUNT: u8 = 2;
+/// A socket closes this long after its last request. So probes keep 30 open, and none closes with a shorter list.
+const SOCKET_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 type ReplySenders = Mutex<HashMap<Tag, oneshot::Sender<(Statement, Cookie)>>>;
 
@@ -39,6 +40,7 @@ type ReplySenders = Mutex<HashMap<Tag, oneshot::Sender<(Statement, Cookie)>>>;
 struct MachineState {
     cookie: Cookie,
     request_time: Option<Instant>,
+    answer_time: Option<Instant>,
     /// The timeouts since the last answer.
     timeout_count: u8,
     is_unready: bool,
@@ -49,86 +51,118 @@ struct MachineState {
 }
 
 /// A connected socket and the task that reads it.
-struct MachineSocket {
+struct OpenSocket {
     socket: Arc<UdpSocket>,
-    _reader: JoinSet<()>,
+    send_time: Instant,
+    reader: JoinSet<()>,
+    _permit: OwnedSemaphorePermit,
 }
 
-impl MachineSocket {
-    fn new(socket: UdpSocket, reply_senders: &Arc<ReplySenders>) -> Self {
-        let socket = Arc::new(socket);
-        Self { _reader: JoinSet::from_iter([read_replies(socket.clone(), reply_senders.clone())]), socket }
-    }
-}
-
-fn connect_socket(address: SocketAddr, source_ip: Option<IpAddr>) -> io::Result<UdpSocket> {
-    let socket = match source_ip.filter(|ip| ip.is_ipv4() == address.is_ipv4()) {
-        Some(ip) => std::net::UdpSocket::bind((ip, 0))?,
-        None => dial::bind_udp_socket(address.ip())?,
-    };
-    socket.connect(address)?;
-    socket.set_nonblocking(true)?;
-    UdpSocket::from_std(socket)
+#[derive(Default)]
+struct SocketSlot {
+    open_socket: Option<OpenSocket>,
+    /// The last socket. It occupies `port` until its aborted reader has been dropped.
+    last_socket: Weak<UdpSocket>,
+    port: Option<u16>,
 }
 
 pub(super) struct Machine {
     pub address: SocketAddr,
-    source_ip: Option<IpAddr>,
-    socket: Mutex<MachineSocket>,
+    pool: Arc<SocketPool>,
+    slot: Mutex<SocketSlot>,
     reply_senders: Arc<ReplySenders>,
     state: Mutex<MachineState>,
-    _permit: OwnedSemaphorePermit,
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.pool.replace_assigned_port(self.slot.get_mut().port, None);
+    }
 }
 
 impl Machine {
-    pub(super) fn open(
-        address: SocketAddr,
-        source_ip: Option<IpAddr>,
-        permits: &Arc<Semaphore>,
-    ) -> io::Result<Arc<Self>> {
-        let permit = permits
-            .clone()
-            .try_acquire_owned()
-            .map_err(|_| io::Error::other("the relay has reached its socket limit"))?;
-        let reply_senders = Arc::default();
-        let socket = Mutex::new(MachineSocket::new(connect_socket(address, source_ip)?, &reply_senders));
-        Ok(Arc::new(Self {
+    pub(super) fn new(address: SocketAddr, pool: Arc<SocketPool>) -> Arc<Self> {
+        Arc::new(Self {
             address,
-            source_ip,
-            socket,
-            reply_senders,
+            pool,
+            slot: Mutex::default(),
+            reply_senders: Arc::default(),
             state: Mutex::default(),
-            _permit: permit,
-        }))
+        })
     }
 
-    fn get_socket(&self) -> Arc<UdpSocket> {
-        self.socket.lock().socket.clone()
+    /// Assigns the port of `socket` to this machine, and returns the task that reads it.
+    fn start_reader(&self, slot: &mut SocketSlot, socket: &Arc<UdpSocket>) -> JoinSet<()> {
+        let port = socket.local_addr().ok().map(|address| address.port());
+        self.pool.replace_assigned_port(std::mem::replace(&mut slot.port, port), port);
+        slot.last_socket = Arc::downgrade(socket);
+        JoinSet::from_iter([read_replies(socket.clone(), self.reply_senders.clone())])
     }
 
-    /// Connects a new socket, which replaces the current one if `should_replace` accepts it.
+    /// Returns the socket for a request that is sent now.
+    fn get_or_open_socket(self: &Arc<Self>) -> io::Result<Arc<UdpSocket>> {
+        let (slot, now) = (&mut *self.slot.lock(), Instant::now());
+        if let Some(open_socket) = &mut slot.open_socket {
+            open_socket.send_time = now;
+            return Ok(open_socket.socket.clone());
+        }
+        // Without a recent answer the port has no link to preserve, and may be the cause of the silence.
+        let may_have_link = self.state.lock().answer_time.is_some_and(|time| now < time + LINK_IDLE_TIMEOUT);
+        let permit = self.pool.acquire_permit()?;
+        let socket = match slot.last_socket.upgrade() {
+            Some(socket) => socket,
+            None => Arc::new(self.pool.connect_socket(self.address, slot.port.filter(|_| may_have_link))?),
+        };
+        let reader = self.start_reader(slot, &socket);
+        slot.open_socket =
+            Some(OpenSocket { socket: socket.clone(), send_time: now, reader, _permit: permit });
+        self.pool.record_open_machine(self);
+        Ok(socket)
+    }
+
+    /// Returns whether the socket is closed afterwards. It stays open while a request waits for its reply.
+    pub(super) fn close_idle_socket(&self, now: Instant) -> bool {
+        let open_socket = &mut self.slot.lock().open_socket;
+        open_socket.take_if(|socket| {
+            now >= socket.send_time + SOCKET_IDLE_TIMEOUT
+                && self.reply_senders.lock().values().all(oneshot::Sender::is_closed)
+        });
+        open_socket.is_none()
+    }
+
+    /// Connects a new socket, which replaces the open one if `should_replace` accepts it.
     fn replace_socket_if(&self, should_replace: impl FnOnce(&UdpSocket) -> bool) {
-        match connect_socket(self.address, self.source_ip) {
-            Ok(socket) if should_replace(&socket) => {
-                *self.socket.lock() = MachineSocket::new(socket, &self.reply_senders);
-            }
+        match self.open_socket() {
+            Ok(socket) if should_replace(&socket) => self.replace_socket(socket),
             Ok(_) => {}
             Err(error) => tracing::debug!(target = %self.address, %error, "cannot replace a relay socket"),
         }
     }
 
+    fn replace_socket(&self, socket: UdpSocket) {
+        let (slot, socket) = (&mut *self.slot.lock(), Arc::new(socket));
+        if let Some(mut open_socket) = slot.open_socket.take() {
+            (open_socket.reader, open_socket.socket) = (self.start_reader(slot, &socket), socket);
+            slot.open_socket = Some(open_socket);
+        }
+    }
+
     /// After a send error, `datagram` is lost, and the next one uses a new socket.
-    async fn send_datagram(&self, datagram: &[u8]) {
+    async fn send_datagram(self: &Arc<Self>, datagram: &[u8]) -> io::Result<()> {
         // A send from a stale source address can also succeed, and then only timeouts show it.
         if self.state.lock().timeout_count == MAXIMUM_TIMEOUT_COUNT {
             let get_local_ip = |socket: &UdpSocket| socket.local_addr().ok().map(|address| address.ip());
-            self.replace_socket_if(|socket| get_local_ip(socket) != get_local_ip(&self.get_socket()));
+            let open_socket = self.slot.lock().last_socket.upgrade();
+            if let Some(open_socket) = open_socket {
+                self.replace_socket_if(|socket| get_local_ip(socket) != get_local_ip(&open_socket));
+            }
         }
-        let result = self.get_socket().send(datagram).await;
+        let result = self.get_or_open_socket()?.send(datagram).await;
         // A refusal has reached this socket, so its source address is valid.
         if result.is_err_and(|error| error.kind() != io::ErrorKind::ConnectionRefused) {
             self.replace_socket_if(|_| true);
         }
+        Ok(())
     }
 
     /// The least rank is best: a machine that answers, then a ready one, then the nearest.
@@ -145,7 +179,7 @@ impl Machine {
 
     /// Returns another socket that is connected to this machine.
     pub(super) fn open_socket(&self) -> io::Result<UdpSocket> {
-        connect_socket(self.address, self.source_ip)
+        self.pool.connect_socket(self.address, None)
     }
 
     pub(super) fn record_request(&self) {
@@ -169,7 +203,7 @@ impl Machine {
     /// Sends one datagram. If it is lost, or its reply fails `verify_statement`, this never completes. That function
     /// also learns whether the reply repeats the claim of the last accepted one.
     pub(super) async fn request_statement(
-        &self,
+        self: &Arc<Self>,
         authenticator: &PeerAuthenticator,
         subject: Subject,
         nonce: Nonce,
@@ -180,7 +214,9 @@ impl Machine {
         self.reply_senders.lock().retain(|_, sender| !sender.is_closed());
         self.reply_senders.lock().insert(tag, sender);
         let request = authenticator.create_request(subject, tag, nonce, self.state.lock().cookie);
-        self.send_datagram(&request.encode()).await;
+        if let Err(error) = self.send_datagram(&request.encode()).await {
+            self.pool.report_failure(self.address, &error);
+        }
         let is_accepted = |(signed, _): &(Statement, Cookie)| {
             let is_repeated = self.state.lock().last_claim == Some(signed.get_unverified_claim());
             signed.get_subject() == subject && verify_statement(signed, is_repeated)
@@ -193,6 +229,7 @@ impl Machine {
             ((7 * mean + sample) / 8, (3 * variation + mean.abs_diff(sample)) / 4)
         });
         let is_unready = !signed.get_unverified_claim().0.is_ready;
+        state.answer_time = Some(Instant::now());
         state.last_claim = Some(signed.get_unverified_claim());
         *state =
             MachineState { cookie, timeout_count: 0, is_unready, round_trip: Some(round_trip), ..*state };
@@ -223,28 +260,72 @@ mod tests {
     fn open_machine() -> (Arc<Machine>, std::net::UdpSocket) {
         let receiver = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         receiver.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
-        (Machine::open(receiver.local_addr().unwrap(), None, &Arc::new(Semaphore::new(1))).unwrap(), receiver)
+        (Machine::new(receiver.local_addr().unwrap(), Arc::new(SocketPool::new(None, 1))), receiver)
     }
 
     /// Returns the source address of one datagram of `machine`.
-    async fn receive_source(machine: &Machine, receiver: &std::net::UdpSocket) -> SocketAddr {
-        machine.send_datagram(&[1]).await;
+    async fn receive_source(machine: &Arc<Machine>, receiver: &std::net::UdpSocket) -> SocketAddr {
+        machine.send_datagram(&[1]).await.unwrap();
         receiver.recv_from(&mut [0]).expect("the datagram arrives").1
+    }
+
+    /// Closes the socket of `machine` as if it had been idle, and waits until its port is free.
+    async fn close_socket(machine: &Machine) {
+        machine.pool.close_idle_sockets(Instant::now() + SOCKET_IDLE_TIMEOUT);
+        assert!(machine.slot.lock().open_socket.is_none());
+        while machine.slot.lock().last_socket.strong_count() > 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    #[tokio::test]
+    async fn one_socket_serves_any_number_of_machines_in_turn_and_each_keeps_its_port() {
+        let (first_machine, receiver) = open_machine();
+        // No other test binds this address, so none takes a closed port.
+        let pool = Arc::new(SocketPool::new(Some([127, 46, 0, 1].into()), 1));
+        let machines = Vec::from_iter((0..4).map(|_| Machine::new(first_machine.address, pool.clone())));
+        let mut sources = Vec::new();
+        for machine in machines.iter().chain(&machines) {
+            sources.push(receive_source(machine, &receiver).await);
+            machine.state.lock().answer_time = Some(Instant::now());
+            close_socket(machine).await;
+        }
+        assert_eq!(sources[..4], sources[4..]);
+    }
+
+    #[tokio::test]
+    async fn a_socket_stays_open_for_an_awaited_reply_and_avoids_an_occupied_port() {
+        let (machine, receiver) = open_machine();
+        let source = receive_source(&machine, &receiver).await;
+        let (sender, reply) = oneshot::channel();
+        machine.reply_senders.lock().insert(Tag::default(), sender);
+        assert!(!machine.close_idle_socket(Instant::now() + SOCKET_IDLE_TIMEOUT));
+        drop(reply);
+        machine.state.lock().answer_time = Some(Instant::now());
+        close_socket(&machine).await;
+        let _occupying_socket = std::net::UdpSocket::bind(source);
+        assert_ne!(receive_source(&machine, &receiver).await, source);
     }
 
     #[tokio::test]
     async fn a_send_error_replaces_the_socket() {
         let (machine, receiver) = open_machine();
-        socket2::SockRef::from(&*machine.get_socket()).shutdown(std::net::Shutdown::Write).unwrap();
-        machine.send_datagram(&[0]).await;
-        assert_eq!(receive_source(&machine, &receiver).await, machine.get_socket().local_addr().unwrap());
+        socket2::SockRef::from(&*machine.get_or_open_socket().unwrap())
+            .shutdown(std::net::Shutdown::Write)
+            .unwrap();
+        machine.send_datagram(&[0]).await.unwrap();
+        assert_eq!(
+            receive_source(&machine, &receiver).await,
+            machine.get_or_open_socket().unwrap().local_addr().unwrap()
+        );
     }
 
     #[tokio::test]
     async fn timeouts_replace_only_a_socket_with_a_stale_source_address() {
         let (machine, receiver) = open_machine();
-        let stale_socket = connect_socket(machine.address, Some([127, 0, 0, 2].into())).unwrap();
-        *machine.socket.lock() = MachineSocket::new(stale_socket, &machine.reply_senders);
+        let stale_pool = SocketPool::new(Some([127, 0, 0, 2].into()), 1);
+        machine.get_or_open_socket().unwrap();
+        machine.replace_socket(stale_pool.connect_socket(machine.address, None).unwrap());
         (0..MAXIMUM_TIMEOUT_COUNT).for_each(|_| machine.record_timeout());
         let source = receive_source(&machine, &receiver).await;
         assert_eq!(source.ip(), machine.address.ip());

@@ -13,6 +13,7 @@ mod peer;
 mod probe_cursor;
 mod queue;
 mod rate_limit;
+mod socket_pool;
 mod statement;
 mod status;
 
@@ -26,7 +27,7 @@ use superblock_wire::{
     relay::{MAXIMUM_RELAY_BATCH_LENGTH, RelayRequest},
 };
 use tokio::{
-    sync::{Notify, Semaphore, oneshot},
+    sync::{Notify, oneshot},
     task::JoinSet,
     time::{Instant, sleep_until},
 };
@@ -34,6 +35,7 @@ use tokio::{
 use self::{
     batch::{Answer, run_batch},
     queue::RequestQueue,
+    socket_pool::SocketPool,
 };
 pub(super) use self::{
     directory::{Directory, maintain_directory},
@@ -67,10 +69,7 @@ struct QueuedRequest {
 }
 
 pub(super) struct Relay {
-    /// The local address of the sockets that ask peers.
-    source_ip: Option<IpAddr>,
-    /// One for each such socket.
-    socket_permits: Arc<Semaphore>,
+    socket_pool: Arc<SocketPool>,
     directory: ArcSwap<Directory>,
     queue: Mutex<RequestQueue<QueuedRequest>>,
     /// Notified when `queue` gets its first request, and when it has a full batch.
@@ -80,8 +79,7 @@ pub(super) struct Relay {
 impl Relay {
     pub(super) fn new(source_ip: Option<IpAddr>) -> Self {
         Self {
-            source_ip,
-            socket_permits: Arc::new(Semaphore::new(get_relay_socket_limit())),
+            socket_pool: Arc::new(SocketPool::new(source_ip, get_relay_socket_limit())),
             directory: ArcSwap::default(),
             queue: Mutex::default(),
             queue_changes: Notify::new(),

@@ -1,7 +1,6 @@
 //! One listed key: the choice among its machines, retransmission and failover.
 
 use std::{
-    net::IpAddr,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -16,12 +15,14 @@ use superblock_wire::{
     datagram::{Nonce, PeerAuthenticator, Subject},
 };
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::watch,
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-use super::{Relay, Statement, inbound::LinkSet, machine::Machine, rate_limit::RateLimit};
+use super::{
+    Relay, Statement, inbound::LinkSet, machine::Machine, rate_limit::RateLimit, socket_pool::SocketPool,
+};
 use crate::{peer_list::Role, server::Server};
 
 /// The least time before the first retransmission. It doubles with each one.
@@ -35,10 +36,10 @@ pub(super) struct Peer {
     /// Without it, no statement can be verified, so the peer is never asked. That of an entry is not kept.
     signing_key: Option<SigningKey>,
     pub addresses: Vec<PeerAddress>,
-    pub authenticator: Arc<PeerAuthenticator>,
+    authenticator: OnceLock<PeerAuthenticator>,
     pub inbound_limit: Arc<RateLimit>,
     pub inbound_links: Mutex<LinkSet>,
-    /// Set by [`Self::open_machines`].
+    /// Set by [`Self::start_resolvers`].
     machines: OnceLock<ResolvedMachines>,
     outcomes: Mutex<Outcomes>,
     /// Counts this peer while it is not responsive.
@@ -85,7 +86,7 @@ impl Drop for Peer {
 
 impl Peer {
     pub(super) fn new(server: &Server, key: PublicKey, role: Role, addresses: Vec<PeerAddress>) -> Self {
-        let signing_key = addresses.iter().find_map(|address| address.signing_key);
+        let signing_key = find_signing_key(&addresses);
         let unresponsive_count = match role {
             Role::Peer => server.metrics.relay().unresponsive_count.clone(),
             Role::Monitor => server.metrics.relay().unresponsive_monitor_count.clone(),
@@ -98,12 +99,7 @@ impl Peer {
             signing_key: signing_key.filter(|_| role != Role::Entry),
             machines: OnceLock::new(),
             addresses,
-            authenticator: Arc::new(PeerAuthenticator::new(
-                &server.genesis_hash,
-                &server.key_pair,
-                &key,
-                signing_key.as_ref(),
-            )),
+            authenticator: OnceLock::new(),
             inbound_limit: Arc::new(RateLimit::new()),
             inbound_links: Mutex::default(),
             outcomes: Mutex::default(),
@@ -111,18 +107,21 @@ impl Peer {
         }
     }
 
-    /// Starts to resolve the addresses and open their sockets, unless that has been done.
-    pub(super) fn open_machines(&self, relay: &Relay) {
+    /// The first call costs a key exchange, which a start must not pay for the whole list.
+    pub(super) fn get_authenticator(&self, server: &Server) -> &PeerAuthenticator {
+        self.authenticator.get_or_init(|| {
+            let signing_key = find_signing_key(&self.addresses);
+            PeerAuthenticator::new(&server.genesis_hash, &server.key_pair, &self.key, signing_key.as_ref())
+        })
+    }
+
+    /// Starts to resolve the addresses, unless that has been done.
+    pub(super) fn start_resolvers(&self, relay: &Relay) {
         self.machines.get_or_init(|| {
             let mut resolvers = JoinSet::new();
             let by_address = self.addresses.iter().filter(|_| self.signing_key.is_some()).map(|address| {
                 let (sender, receiver) = watch::channel(Vec::new());
-                resolvers.spawn(resolve_machines(
-                    address.clone(),
-                    relay.source_ip,
-                    relay.socket_permits.clone(),
-                    sender,
-                ));
+                resolvers.spawn(resolve_machines(address.clone(), relay.socket_pool.clone(), sender));
                 receiver
             });
             ResolvedMachines { by_address: by_address.collect(), _resolvers: resolvers }
@@ -187,8 +186,9 @@ impl Peer {
             metrics.sent_count.inc();
             machine.record_request();
         }
-        let signed =
-            machine.request_statement(&self.authenticator, self.get_subject(), nonce, verify_statement).await;
+        let signed = machine
+            .request_statement(self.get_authenticator(server), self.get_subject(), nonce, verify_statement)
+            .await;
         (machine, signed)
     }
 
@@ -200,7 +200,7 @@ impl Peer {
         nonce: Nonce,
         mut first_machine: Option<Arc<Machine>>,
     ) -> Option<(Arc<Machine>, Statement)> {
-        self.open_machines(&server.relay);
+        self.start_resolvers(&server.relay);
         let (start_time, mut minimum_delay) = (Instant::now(), MINIMUM_RETRY_DELAY);
         let (deadline, mut requests) = (start_time + server.limits.relay_timeout, FuturesUnordered::new());
         while self.signing_key.is_some() && Instant::now() < deadline {
@@ -256,32 +256,27 @@ impl Peer {
     }
 }
 
+fn find_signing_key(addresses: &[PeerAddress]) -> Option<SigningKey> {
+    addresses.iter().find_map(|address| address.signing_key)
+}
+
 /// Keeps one machine for each IP address of `address`. A failed lookup keeps the previous ones.
 async fn resolve_machines(
     address: PeerAddress,
-    source_ip: Option<IpAddr>,
-    socket_permits: Arc<Semaphore>,
+    pool: Arc<SocketPool>,
     machines: watch::Sender<Vec<Arc<Machine>>>,
 ) {
-    let open_machine = |target| {
+    let get_or_create_machine = |target| {
         let existing = machines.borrow().iter().find(|machine| machine.address == target).cloned();
-        existing.or_else(|| {
-            Machine::open(target, source_ip, &socket_permits)
-                .inspect_err(
-                    |error| tracing::debug!(%target, %error, "cannot open a socket for relayed claims"),
-                )
-                .ok()
-        })
+        existing.unwrap_or_else(|| Machine::new(target, pool.clone()))
     };
     loop {
         let mut delay = RESOLUTION_RETRY_DELAY;
         if let Ok(targets) =
             dial::resolve_host(&dial::get_system_resolver(), &address.host, address.port).await
         {
-            machines.send_replace(targets.iter().copied().filter_map(open_machine).collect());
-            if machines.borrow().len() == targets.len() {
-                delay = RESOLUTION_INTERVAL;
-            }
+            machines.send_replace(targets.into_iter().map(get_or_create_machine).collect());
+            delay = RESOLUTION_INTERVAL;
         }
         sleep(delay).await;
     }

@@ -54,6 +54,20 @@ async fn only_a_listed_key_with_the_cookie_of_its_address_gets_a_link() {
     assert_eq!(node.read_metric("superblock_datagrams_total{outcome=\"claim\"}").await, 5.0);
 }
 
+#[tokio::test]
+async fn a_link_answers_another_listed_key_that_has_taken_its_port() {
+    let node = Fixture::start(create_relay_limits());
+    let (first, second) = (MockMachine::start(&node, 1).await, MockMachine::start(&node, 2).await);
+    set_peers(&node, &[&first.address, &second.address]).await;
+    let client = Client::connect(&node).await;
+    let (_, cookie, _) = client.request_claim(None).await;
+    for key_byte in [1, 2] {
+        exchange_request(&node, &client, create_peer_request(&node, key_byte, cookie)).await;
+    }
+    assert_eq!(node.read_counter("relay_opened_links").await, 1);
+    assert_eq!(node.read_counter("relay_served_requests").await, 2);
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn probes_open_a_link_to_any_address_of_a_wildcard_socket() {
