@@ -51,6 +51,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [hostile-peers-and-machine-faults](hostile-peers-and-machine-faults.md) | Hostile peers and faults of one machine | |
 | [key-rotation](key-rotation.md) | Rotating the publisher's key, and edits of a list | |
 | [known-faults](known-faults.md) | Faults that similar systems shipped | |
+| [large-lists](large-lists.md) | Idle CPU time and sockets with 1,000 listed nodes | |
 | [late-claims](late-claims.md) | Lost tips, and the last seconds of a hostile delay | |
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
 | [million-syncs](million-syncs.md) | A million syncs that finish | |
