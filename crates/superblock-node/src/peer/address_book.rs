@@ -72,7 +72,7 @@ fn insert_at_random_index(queue: &mut AddressQueue, address: PeerAddress) {
 
 /// Seeds, which no failure removes, and discovered addresses.
 pub(super) struct AddressBook {
-    own_key: PublicKey,
+    pub own_key: PublicKey,
     entries: HashMap<PeerAddress, Entry>,
     /// These two partition the keys of `entries`. No queue of a source is empty.
     seeds: AddressQueue,

@@ -198,8 +198,11 @@ impl PeerSelector {
             return None;
         }
         self.next_seed_probe_time = now + MAXIMUM_SEED_BACKOFF;
+        let (conflicts, own_key) = (self.list_conflicts(true, peers), self.book.own_key);
         let address = self.book.choose_address(true, now, Duration::ZERO, |seed| {
-            !self.book.has_own_key(seed) && self.can_dial(seed, true, peers, now)
+            seed.key != own_key
+                && conflicts.permits_dial(seed)
+                && !self.bans.contains(Identity::Outbound(seed.key), now)
         })?;
         self.dials.insert(address.clone(), now);
         Some(self.probed_address.insert(address).clone())
