@@ -92,14 +92,13 @@ fn burst_during_a_reorg_gets_consistent_proofs() {
     run_small_version("reorg-burst.toml", 5000);
 }
 
-/// On the shipped link the burst lasts 0.7 s, so on a loaded machine it can miss the reorg. Here it lasts 4 s,
+/// On the shipped link the burst lasts 0.3 s, so on a loaded machine it can miss the reorg. Here it lasts 4 s,
 /// with the reorg in the middle.
 #[test]
 fn burst_on_a_slow_link_overlaps_the_reorg() {
     let text = read_shipped_scenario("reorg-burst.toml")
         .replace("\"100ms\"", "\"2s\"")
-        .replace("\"300ms\"", "\"2s\"")
-        .replace("4s 320ms", "5s 800ms");
+        .replace("4s 120ms", "5s 800ms");
     let burst = &run_scenario_text(&text, "--blocks 5000 --load-factor 0.1")["groups"]["reorg_burst"];
     assert!(burst["reorg_overlap_count"].as_u64().unwrap() >= 90, "{burst}");
 }
