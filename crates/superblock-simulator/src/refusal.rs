@@ -99,14 +99,6 @@ impl SyncPlan {
         let excluded = self.list_excluded_peers(record);
         let has_widened =
             record.count_asked_peers() >= (self.roles.len() - excluded.len()).min(WIDENED_PEER_COUNT);
-        let is_useful = |peer: usize| {
-            self.roles[peer].is_honest() && self.list_timely_machines(record, peer).next().is_some()
-        };
-        if matches!(reason, NoVerifiableProof { .. } | TooFewPeers { .. })
-            && !(0..self.roles.len()).any(is_useful)
-        {
-            return Classification::EclipsedRefusal;
-        }
         let needs_widening = matches!(
             reason,
             NoVerifiableProof { .. }

@@ -45,7 +45,7 @@ fn start_flood(workspace: &Workspace, node: &Value, kind: FloodKind, socket_coun
     RequestFlood::start(options, &[node["peer"].as_str().unwrap().parse().unwrap()], &[], &*chain).unwrap()
 }
 
-/// Returns the value of the series `superblock_{name}`, or 0 if it has none yet.
+/// Waits until the series `superblock_{name}` has grown by `increase`.
 fn wait_for_increase(node: &Value, name: &str, increase: u64) {
     let expected = read_metric(node, name) + increase;
     wait_until(name, || (read_metric(node, name) >= expected).then_some(()));

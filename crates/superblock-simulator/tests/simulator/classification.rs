@@ -201,9 +201,18 @@ fn the_classifier_justifies_each_refusal_only_by_its_own_cause() {
 fn the_classifier_accepts_an_eclipse_only_after_the_sample_was_widened() {
     let plan = plan_sync(&build_fork_trial(), vec![SimulatedPeer::new_unreachable(); 12], 0);
     let mut record = plan.setup.run_sync();
-    assert_eq!(plan.classify_refusal(&record, &UndecidedReason::Deadline), Classification::EclipsedRefusal);
+    let reasons = [
+        UndecidedReason::Deadline,
+        UndecidedReason::NoVerifiableProof { tried_count: 12 },
+        UndecidedReason::TooFewPeers { completed_count: 0, tried_count: 12 },
+    ];
+    for reason in &reasons {
+        assert_eq!(plan.classify_refusal(&record, reason), Classification::EclipsedRefusal, "{reason}");
+    }
     record.peers[11] = PeerRecord::default();
-    assert_eq!(plan.classify_refusal(&record, &UndecidedReason::Deadline), Classification::NeedlessRefusal);
+    for reason in &reasons {
+        assert_eq!(plan.classify_refusal(&record, reason), Classification::NeedlessRefusal, "{reason}");
+    }
 }
 
 #[test]
