@@ -36,19 +36,26 @@ const STAGGER_DELAY: Duration = Duration::from_secs(1);
 /// The delays of an attempt whose first headers are still arriving.
 const MAXIMUM_STAGGER_COUNT: u32 = 4;
 /// How long an inbound peer's attempt lets an outbound peer announce the same blocks. An outbound
-/// attempt never defers to an inbound one, so both would download them.
+/// attempt never defers to an inbound one, so both would download them. There is no delay once validated
+/// headers have orphaned the stored tip, because wallets would adopt that tip meanwhile.
 const INBOUND_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Result<(), SyncError> {
     let announcement = peer.announcement.borrow().clone();
     let is_overtaken = || context.get_stored_work() >= announcement.tip.work;
-    let needs_requests = connect_recent_headers(context, &announcement.recent, announcement.tip)?
+    let recent = connect_recent_headers(context, &announcement.recent, announcement.tip)?;
+    let is_proven_reorg =
+        recent.as_ref().is_some_and(|(fork, _)| fork.header.work < context.get_stored_work());
+    let needs_requests = recent
         .is_none_or(|(_, batch)| batch.blocks.iter().any(|block| block.record.payload_root != Hash::ZERO));
     let mut position = QueuePosition::new(context, peer);
     if !needs_requests {
         return import_chain(context, &position.create_registration(), &announcement).await;
     }
-    if !peer.is_outbound() && context.chain.handle.list_connections().iter().any(|peer| peer.is_outbound()) {
+    if !peer.is_outbound()
+        && !is_proven_reorg
+        && context.chain.handle.list_connections().iter().any(|peer| peer.is_outbound())
+    {
         sleep(INBOUND_DELAY).await;
     }
     while !is_overtaken() {
