@@ -19,6 +19,14 @@ fn build_node_command(workspace: &Workspace) -> Command {
         "node --network history/network.toml --data-directory history --listen 127.0.0.1:0 --json",
     );
     command.stdout(Stdio::piped());
+    // A service manager resets the signal, whereas a test run under `nohup` inherits it as ignored.
+    let reset_sighup = || {
+        // SAFETY: the call is async-signal-safe, and installs no handler.
+        unsafe { libc::signal(libc::SIGHUP, libc::SIG_DFL) };
+        Ok(())
+    };
+    // SAFETY: the closure makes one system call.
+    unsafe { command.pre_exec(reset_sighup) };
     command
 }
 
