@@ -88,3 +88,13 @@ Compilers kept the load average between 39 and 59.
 The last p99 misses its target. An earlier run on the same path had a worst case of 1.25 ms, so the tail is
 probably preemption on the loaded machine; it was not measured on an idle one. The other of the two runs gave
 a p99 of 9.1 ms, but its benchmark could count two blocks in one sample.
+
+## The delay of an inbound peer's reorg
+
+`reorg-burst` overlapped its reorg with only 483 to 993 of its 1,000 syncs. Its history showed the reorg 210 ms after its injection.
+The first guess, a queue behind the burst's connects, was wrong: the lag was the same on 8 and on 20 cores. It was the 200 ms by which
+[an inbound peer's download waits](bugs/n7-repeated-downloads.md) for an outbound one, and meanwhile the node served a tip that it knew to be orphaned.
+
+- **A slower link in the scenario** passed, but changed a fault test's timing to meet its target. A reviewer rejected it.
+- **No delay if the announced headers prove a reorg** was kept. The first node changed 5 to 20 ms after the injection, and the unchanged scenario passed 3 of 3 runs on 8 cores.
+  The bodies of such a branch, which has at most 8 new blocks when it is announced, can now arrive twice.

@@ -35,7 +35,8 @@ On 4 cores of a machine whose other 28 were busy, with 4 test threads (10 for `w
 
 Two stages. The first installs and builds on all cores. Its longest chain is what holds Cargo's lock on `target/debug`: clippy (about 70 s on 32 cores),
 the generator of the bindings (about 120 s) and the tests (about 180 s). The second stage runs `cargo test --workspace` on 20 cores (about 400 s), and three other
-groups on 4 cores each (at most 310 s). The estimate is thus **about 13 minutes**; it is computed from the tables, not measured.
+groups on 4 cores each (at most 310 s). The estimate from the tables was about 13 minutes. A run in a fresh clone on 32 cores took **747 s**,
+with the tools already installed and two other builds beside its first stage.
 
 No test on the real clock shares a core with another step, because scenarios [refuse syncs on saturated cores](bugs/flaky-saturated-scenarios.md).
 All Python checks use the executable that the test build made. Their own `cargo build` has other features, so it would rebuild the workspace, and replace that file under the running tests.

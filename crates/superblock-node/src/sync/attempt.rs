@@ -36,8 +36,8 @@ const STAGGER_DELAY: Duration = Duration::from_secs(1);
 /// The delays of an attempt whose first headers are still arriving.
 const MAXIMUM_STAGGER_COUNT: u32 = 4;
 /// How long an inbound peer's attempt lets an outbound peer announce the same blocks. An outbound
-/// attempt never defers to an inbound one, so both would download them. There is no delay once validated
-/// headers have orphaned the stored tip, because wallets would adopt that tip meanwhile.
+/// attempt never defers to an inbound one, so both would download them. There is no delay if the announcement's
+/// own headers orphan the stored tip, because wallets would adopt that tip meanwhile.
 const INBOUND_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) async fn adopt_chain(context: &SyncContext, peer: &Arc<Peer>) -> Result<(), SyncError> {
