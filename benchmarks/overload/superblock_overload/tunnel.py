@@ -1,0 +1,139 @@
+"""A user-space link that carries every packet of 10.0.0.0/8 in this network namespace.
+
+10.1.0.0/16 has the nodes. Any other address is a phone's.
+"""
+
+import fcntl
+import math
+import multiprocessing
+import os
+import select
+import socket
+import struct
+import subprocess
+import time
+import zlib
+from collections import deque
+from contextlib import ExitStack
+from pathlib import Path
+
+TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
+NODE_PREFIX = bytes([10, 1])
+# The source of a socket that has chosen none.
+DEFAULT_ADDRESS = bytes([10, 0, 0, 1])
+# For generators that give each phone an address.
+PHONE_NETWORK = "10.128.0.0/9"
+# 10.64.0.0/10 has the addresses that the tunnel gives to the phones of other generators.
+MAPPED_NETWORK, MAPPED_ADDRESS_COUNT = 0x0A40_0000, 1 << 22
+SOURCE_OFFSET, DESTINATION_OFFSET = 12, 16
+PHONE_DELAY_SECONDS, NODE_DELAY_SECONDS = 0.05, 0.001
+QUEUE_SECONDS = 0.25
+# The tunnel's own cost, from which only the length of its queue is derived.
+BASE_PACKET_SECONDS = 25e-6
+COUNTER_NAMES = ["udp from phones", "tcp from phones", "to phones", "between nodes", "dropped"]
+PHONE_UDP, PHONE_TCP, TO_PHONES, BETWEEN_NODES, DROPPED = range(len(COUNTER_NAMES))
+
+
+def replace_address(packet: bytes, offset: int, address: bytes) -> bytes:
+    """Returns the TCP or UDP `packet`, which has no IP options, with `address` at `offset` and updated checksums."""
+    result = bytearray(packet)
+    difference = int.from_bytes(packet[offset : offset + 4]) - int.from_bytes(address)
+    result[offset : offset + 4] = address
+    for index in (10, 26 if packet[9] == socket.IPPROTO_UDP else 36):
+        result[index : index + 2] = ((int.from_bytes(packet[index : index + 2]) + difference) % 0xFFFF).to_bytes(2)
+    return bytes(result)
+
+
+def map_phone_address(packet: bytes) -> bytes:
+    """Gives each datagram session and each connection of DEFAULT_ADDRESS an address, and restores it in replies."""
+    if packet[SOURCE_OFFSET:DESTINATION_OFFSET] == DEFAULT_ADDRESS:
+        flow = packet[29:33] if packet[9] == socket.IPPROTO_UDP else packet[20:22]
+        address = MAPPED_NETWORK + zlib.crc32(flow) % MAPPED_ADDRESS_COUNT
+        return replace_address(packet, SOURCE_OFFSET, address.to_bytes(4))
+    if 0 <= int.from_bytes(packet[DESTINATION_OFFSET:20]) - MAPPED_NETWORK < MAPPED_ADDRESS_COUNT:
+        return replace_address(packet, DESTINATION_OFFSET, DEFAULT_ADDRESS)
+    return packet
+
+
+class Tunnel:
+    """Each packet of a phone takes `packet_seconds` of CPU time, and a share of a link of `link_rate` packets/s."""
+
+    def __init__(self, packet_seconds: float, link_rate: float, maps_addresses: bool, drops_relays: bool) -> None:
+        self._packet_seconds, self._link_rate = packet_seconds, link_rate
+        self._maps_addresses, self._drops_relays = maps_addresses, drops_relays
+        self._counts = multiprocessing.RawArray("q", len(COUNTER_NAMES))
+        # By the last byte of a node's address.
+        self.is_offline = multiprocessing.RawArray("b", 256)
+        self._device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.ioctl(self._device, TUNSETIFF, struct.pack("16sH22x", b"tunnel", TUN_WITHOUT_HEADER))
+        queue_length = int(QUEUE_SECONDS / (BASE_PACKET_SECONDS + packet_seconds))
+        commands = f"""link set lo up
+            link set tunnel txqueuelen {queue_length} up
+            address add {socket.inet_ntoa(DEFAULT_ADDRESS)}/8 dev lo
+            route add 10.0.0.0/8 dev tunnel src {socket.inet_ntoa(DEFAULT_ADDRESS)} table 100
+            rule add priority 1 from 127.0.0.0/8 lookup local
+            rule add priority 2 iif lo to 10.0.0.0/8 lookup 100
+            rule add priority 3 lookup local
+            rule delete priority 0"""
+        subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
+        # A queueing discipline would block the senders' sockets, and not drop.
+        subprocess.run(["tc", "qdisc", "replace", "dev", "tunnel", "root", "noqueue"], check=True)
+        Path("/proc/sys/net/ipv4/conf/all/accept_local").write_text("1")
+
+    def start_process(self, core: int, stack: ExitStack) -> int:
+        """Returns the process id."""
+        process = multiprocessing.get_context("fork").Process(target=self._forward_packets, args=(core,))
+        process.start()
+        stack.callback(process.kill)
+        assert process.pid
+        return process.pid
+
+    def read_counts(self) -> list[int]:
+        """Returns the totals of COUNTER_NAMES. A packet that the device's full queue drops counts only as dropped."""
+        counts = list(self._counts)
+        row = next(line for line in Path("/proc/net/dev").read_text().splitlines() if "tunnel:" in line)
+        counts[DROPPED] += int(row.split(":")[1].split()[11])
+        return counts
+
+    def _forward_packets(self, core: int) -> None:
+        os.sched_setaffinity(0, [core])
+        # The tunnel precedes the nodes, as a kernel's packet processing does.
+        os.nice(-10)
+        device, counts, is_offline = self._device, self._counts, self.is_offline
+        phone_queue: deque[tuple[float, bytes]] = deque()
+        node_queue: deque[tuple[float, bytes]] = deque()
+        link_free_time = 0.0
+        while True:
+            now, next_time = time.monotonic(), math.inf
+            for queue in (phone_queue, node_queue):
+                while queue and queue[0][0] <= now:
+                    os.write(device, queue.popleft()[1])
+                next_time = min(next_time, queue[0][0]) if queue else next_time
+            try:
+                packet = os.read(device, 2048)
+            except BlockingIOError:
+                select.select([device], [], [], min(next_time - now, 1))
+                continue
+            is_from_node, is_to_node = packet[12:14] == NODE_PREFIX, packet[16:18] == NODE_PREFIX
+            is_udp = packet[9] == socket.IPPROTO_UDP
+            if packet[0] != 0x45 or (is_from_node and is_offline[packet[15]]):
+                continue
+            is_deliverable = not (is_to_node and is_offline[packet[19]])
+            if is_from_node and is_to_node:
+                counts[BETWEEN_NODES] += 1
+                if is_deliverable and not (is_udp and self._drops_relays):
+                    node_queue.append((now + NODE_DELAY_SECONDS, packet))
+                continue
+            counts[TO_PHONES if is_from_node else PHONE_UDP if is_udp else PHONE_TCP] += 1
+            if not is_deliverable:
+                continue
+            if link_free_time > now + QUEUE_SECONDS:
+                counts[DROPPED] += 1
+                continue
+            link_free_time = max(link_free_time, now) + 1 / self._link_rate
+            if self._maps_addresses and (is_udp or packet[9] == socket.IPPROTO_TCP):
+                packet = map_phone_address(packet)
+            phone_queue.append((link_free_time + PHONE_DELAY_SECONDS, packet))
+            end_time = time.monotonic() + self._packet_seconds
+            while time.monotonic() < end_time:
+                pass
