@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use superblock_chain::{BlockRecord, BlockReference, ChainState, ChainView, Hash, ReadError, Work};
 use superblock_store::{Block, Branch, DataDirectory, Defect, Store, StoreError, StoreView};
-use tokio::{sync::mpsc, time::Instant};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 
 use crate::{NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, TipState, proof_cache::ProofCache};
 
@@ -25,7 +28,7 @@ pub(crate) struct ChainService {
     pub directory: DataDirectory,
     pub handle: NodeHandle,
     /// The tip on which the node may mine although it is not ready.
-    pub unready_mining_tip: Mutex<Option<BlockReference>>,
+    pub unready_mining_tip: watch::Sender<Option<BlockReference>>,
     proof_cache: ProofCache,
     /// Makes the fork choice, the flush and the publication one step.
     commit_lock: Mutex<()>,
@@ -154,7 +157,7 @@ impl ChainService {
             store,
             directory,
             handle,
-            unready_mining_tip: Mutex::default(),
+            unready_mining_tip: watch::Sender::default(),
             proof_cache,
             commit_lock: Mutex::new(()),
             publish_lock: Mutex::new(()),

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use superblock_chain::{ChainState, ChainView, Hash, Transaction, Work, payload};
 use superblock_proof::Prover;
 use superblock_store::{Block, StoreError};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
     MinerConfig, NodeEvent, Snapshot,
@@ -22,8 +22,6 @@ const NONCES_PER_JOB: u64 = 1 << 20;
 const GAP_COMMIT_BLOCK_LIMIT: u64 = 1 << 16;
 /// The pause after an error, and while the clock permits no block.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// How often an unready node checks whether it may mine.
-const UNREADY_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// An interval below the network's raises the difficulty without bound. Beyond this factor the
 /// interval grows instead of the hash rate.
 const MAXIMUM_HASH_RATE_GROWTH: f64 = 1024.0;
@@ -104,19 +102,22 @@ async fn run_jobs(
 /// Returns the next snapshot on whose tip the node may mine.
 async fn wait_for_mining_tip(chain: &ChainService) -> Arc<Snapshot> {
     let handle = &chain.handle;
+    let (mut snapshots, mut unready_tips) =
+        (handle.subscribe_snapshots(), chain.unready_mining_tip.subscribe());
     loop {
-        let is_permitted = |snapshot: &Snapshot| {
-            *chain.unready_mining_tip.lock() == Some(snapshot.tip())
-                && !handle.progress().lease.is_expired()
-                && !handle.problems().has_fault()
-        };
-        let next_snapshot =
-            handle.wait_for_snapshot(|snapshot| snapshot.is_ready() || is_permitted(snapshot));
-        match timeout(UNREADY_POLL_INTERVAL, next_snapshot).await {
-            Ok(snapshot) if handle.is_ready(&snapshot) || is_permitted(&snapshot) => return snapshot,
-            // The lease expired, as after a pause, and the watchdog has not published that yet.
-            Ok(_) => sleep(RETRY_INTERVAL).await,
-            Err(_) => {}
+        let snapshot = handle.load_snapshot();
+        let is_permitted = *unready_tips.borrow_and_update() == Some(snapshot.tip());
+        let has_fault = handle.progress().lease.is_expired() || handle.problems().has_fault();
+        if handle.is_ready(&snapshot) || (is_permitted && !has_fault) {
+            return snapshot;
+        }
+        let needs_retry = is_permitted || snapshot.is_ready();
+        drop(snapshot);
+        tokio::select! {
+            _ = snapshots.changed() => {}
+            _ = unready_tips.changed() => {}
+            // The fault may end before a decision has noticed it.
+            () = sleep(RETRY_INTERVAL), if needs_retry => {}
         }
     }
 }

@@ -30,7 +30,7 @@ use super::{
     remembered_peers::RememberedPeers,
     responder::respond_from_node,
     selection::PeerSelector,
-    survey::sample_clock,
+    survey::observe_peer,
 };
 use crate::{
     NodeConfig, PeerConfig,
@@ -141,7 +141,6 @@ impl PeerNetwork {
     }
 
     pub async fn run(mut self, mut inbound_peers: mpsc::Receiver<(Connection, SocketAddr)>) {
-        let mut snapshots = self.context.chain.handle.subscribe_snapshots();
         let handle = self.context.chain.handle.clone();
         let operation = handle.progress().peer_network.begin_operation();
         loop {
@@ -153,7 +152,7 @@ impl PeerNetwork {
                 if self.update_status(&peers) == SyncStatus::Ready { READY_TICK } else { SYNCING_TICK };
             drop(peers);
             tokio::select! {
-                Ok(()) = snapshots.changed() => {}
+                () = self.monitor.wait_for_change() => {}
                 Ok(()) = self.seeds.changed() => self.apply_seeds(),
                 addresses = handle.take_requested_dials() => for address in addresses {
                     if self.selector.begin_requested_dial(&address, &self.list_peers(), Instant::now()) {
@@ -519,7 +518,7 @@ impl PeerNetwork {
             };
             let Err(error) = tokio::select! {
                 result = run_connection => result,
-                result = sample_clock(handle, &peer) => result,
+                result = observe_peer(handle, &peer) => result,
                 result = relay.pull_transactions(handle, &peer) => result,
             };
             ConnectionEvent::Closed { peer_id: peer.id, endpoint, error, duration: start_time.elapsed() }

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use superblock_chain::ChainView;
 use superblock_wire::{PeerAddress, PublicKey};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{
     Peer, PeerError,
@@ -15,8 +15,10 @@ use super::{
 };
 use crate::{NodeHandle, readiness::TimeSample};
 
-/// The time between two requests to a connected peer, and between two surveys.
+/// The least time between two requests to a connected peer, and between two surveys.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
+/// The time between two requests while nothing calls for a survey. A sample must still count when the local clock steps.
+const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_secs(20);
 /// A longer round trip means that this process was suspended, so the response is outdated.
 const MAXIMUM_ROUND_TRIP: Duration = Duration::from_secs(60);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,16 +34,26 @@ fn record_response(handle: &NodeHandle, key: PublicKey, request_time: Instant, r
     }
 }
 
-/// Requests the time of `peer` periodically, if it is outbound.
-pub(super) async fn sample_clock(handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
-    loop {
-        if let Some(key) = peer.get_key() {
+/// Passes the time and the announcements of `peer` to the readiness, if it is outbound.
+pub(super) async fn observe_peer(handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
+    let Some(key) = peer.get_key() else { return std::future::pending().await };
+    let sample_clock = async {
+        loop {
             let request_time = Instant::now();
             record_response(handle, key, request_time, &peer.send_request(PeerRequest::TIME).await);
+            peer.is_clock_pending.store(false, Relaxed);
+            handle.progress().request_decision();
+            timeout(IDLE_SAMPLE_INTERVAL, handle.survey_requests().notified()).await.ok();
+            sleep_until(request_time + SAMPLE_INTERVAL).await;
         }
-        peer.is_clock_pending.store(false, Relaxed);
-        sleep(SAMPLE_INTERVAL).await;
-    }
+    };
+    let watch_announcements = async {
+        let mut announcements = peer.announcement.subscribe();
+        while announcements.changed().await.is_ok() {
+            handle.progress().request_decision();
+        }
+    };
+    tokio::join!(biased; watch_announcements, sample_clock).1
 }
 
 /// Asks the seeds that are not connected, whenever the readiness decision requests that.
@@ -59,6 +71,7 @@ pub(crate) async fn run_surveys(handle: NodeHandle, source_ip: Option<IpAddr>) {
             .choose_multiple(&mut rand::rng(), crate::descriptors::fit_reserved_count(MAXIMUM_SURVEY_SIZE));
         join_all(seeds.iter().map(|seed| timeout(SURVEY_TIMEOUT, ask_seed(&handle, seed, source_ip)))).await;
         handle.lock_seed_reports().record_survey(Instant::now());
+        handle.progress().request_decision();
         sleep(SAMPLE_INTERVAL).await;
     }
 }

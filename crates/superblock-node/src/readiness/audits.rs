@@ -5,7 +5,7 @@ use std::{collections::HashMap, net::IpAddr, sync::Arc, time::Duration};
 use superblock_wire::{PeerAddress, PublicKey};
 use tokio::{task::JoinSet, time::Instant};
 
-use super::ChainEvent;
+use super::{ChainEvent, timer::Timer};
 use crate::{
     Snapshot,
     chain_service::contains_block,
@@ -29,8 +29,8 @@ struct AuditSchedule {
 pub(super) struct ClaimAudits {
     context: Arc<SyncContext>,
     source_ip: Option<IpAddr>,
-    /// Each returns its peer's key, and the least backoff.
-    tasks: JoinSet<(PublicKey, Duration)>,
+    /// Each returns its peer's key, its end time and the least backoff.
+    tasks: JoinSet<(PublicKey, Instant, Duration)>,
     schedules: HashMap<PublicKey, AuditSchedule>,
     next_start_time: Instant,
 }
@@ -53,23 +53,31 @@ impl ClaimAudits {
     }
 
     /// Starts the audit that is due among `claimants`, the listed peers that claim more work than `snapshot` has.
-    pub fn update_audits(&mut self, claimants: &[(PublicKey, &Peer)], snapshot: &Snapshot, now: Instant) {
+    pub fn update_audits(
+        &mut self,
+        claimants: &[(PublicKey, &Peer)],
+        snapshot: &Snapshot,
+        timer: &mut Timer,
+    ) {
+        let now = timer.now;
         while let Some(result) = self.tasks.try_join_next() {
-            let (key, least_backoff) =
+            let (key, end_time, least_backoff) =
                 result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
             self.schedules.entry(key).and_modify(|schedule| {
                 schedule.backoff = (schedule.backoff * 2).clamp(least_backoff, MAXIMUM_BACKOFF);
-                schedule.due_time = Some(now + schedule.backoff);
+                schedule.due_time = Some(end_time + schedule.backoff);
             });
         }
         self.schedules.retain(|key, schedule| {
-            schedule.due_time.is_none_or(|time| now < time) || claimants.iter().any(|(other, _)| other == key)
+            schedule.due_time.is_none_or(|time| !timer.has_passed(time))
+                || claimants.iter().any(|(other, _)| other == key)
         });
         let is_due = |(key, peer): &&(PublicKey, &Peer)| {
             let recent = &peer.announcement.borrow().recent;
             self.schedules.get(key).is_none_or(|schedule| schedule.due_time.is_some_and(|time| now >= time))
                 && !contains_block(snapshot.view(), recent.parent_height, recent.parent_hash)
         };
+        timer.schedule_update(self.next_start_time);
         let due_claimants = claimants.iter().filter(|_| now >= self.next_start_time).filter(is_due);
         let Some(&(key, peer)) =
             due_claimants.min_by_key(|(key, _)| self.schedules.get(key).map(|schedule| schedule.due_time))
@@ -77,6 +85,7 @@ impl ClaimAudits {
             return;
         };
         self.next_start_time = now + STAGGER_DELAY;
+        timer.schedule_update(self.next_start_time);
         self.schedules
             .entry(key)
             .or_insert(AuditSchedule { due_time: None, backoff: Duration::ZERO })
@@ -96,11 +105,11 @@ impl ClaimAudits {
                 Ok(_) => {}
                 Err(error @ AuditError::Refuted(_)) => {
                     tracing::warn!(peer = %address, %error, "a peer failed an audit");
-                    return (key, MAXIMUM_BACKOFF);
+                    return (key, Instant::now(), MAXIMUM_BACKOFF);
                 }
                 Err(error) => tracing::debug!(peer = %address, %error, "a peer failed an audit"),
             }
-            (key, INITIAL_BACKOFF)
+            (key, Instant::now(), INITIAL_BACKOFF)
         });
     }
 }

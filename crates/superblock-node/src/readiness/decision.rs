@@ -22,7 +22,7 @@ use superblock_chain::Work;
 use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
-use super::{Problem, heavier_chains::HeavierChains};
+use super::{Problem, heavier_chains::HeavierChains, timer::Timer};
 use crate::{claim_audit::LocalTip, peer::protocol::SyncStatus};
 
 /// How long unfinished connection attempts delay readiness after the first one succeeded.
@@ -200,8 +200,14 @@ pub(super) struct ReadinessDecision {
 }
 
 impl ReadinessDecision {
-    /// Returns `None` if the node has caught up at `now`, which must not decrease between calls.
-    pub fn find_stage(&mut self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Stage> {
+    /// Returns `None` if the node has caught up at the time of `timer`, which must not decrease between calls.
+    pub fn find_stage(
+        &mut self,
+        rules: &ReadinessRules,
+        state: &Observation,
+        timer: &mut Timer,
+    ) -> Option<Stage> {
+        let now = timer.now;
         let (ReadinessRules { seed_count, minimum_work, .. }, tip_work) = (*rules, state.tip.block.work);
         if seed_count > 0 && state.list_peers(PeerKind::Discovered).next().is_none() {
             self.reset_conditions();
@@ -216,6 +222,7 @@ impl ReadinessDecision {
                 .list_claimants(PeerKind::Listed)
                 .any(|peer| peer.claimed_work >= work.min(state.tip.get_leading_work()))
         };
+        self.heavier_chains.list_deadlines().for_each(|deadline| timer.schedule_update(deadline));
         let proven_works = self.heavier_chains.list_chains(now).map(|chain| chain.tip.work);
         let proven_work = proven_works.filter(|work| !state.is_ready || is_claimed(*work)).max();
         if state.is_ready {
@@ -227,12 +234,12 @@ impl ReadinessDecision {
         let connected_since = *self.conditions.connected_since.get_or_insert(now);
         let is_stale_miner = rules.is_miner && !state.is_tip_recent;
         let is_connecting = state.is_awaiting_survey
-            || (state.is_dialing && now < connected_since + DIAL_TIMEOUT)
-            || (is_stale_miner && now < connected_since + LISTENING_DURATION);
+            || (state.is_dialing && !timer.has_passed(connected_since + DIAL_TIMEOUT))
+            || (is_stale_miner && !timer.has_passed(connected_since + LISTENING_DURATION));
         let claimants =
             state.list_claimants(if is_stale_miner { PeerKind::Inbound } else { PeerKind::Discovered });
         let claimed_work = claimants
-            .filter(|peer| now < self.get_claim_deadline(peer, now))
+            .filter(|peer| !timer.has_passed(self.get_claim_deadline(peer, now)))
             .map(|peer| peer.claimed_work)
             .max();
         let stage =
@@ -243,9 +250,10 @@ impl ReadinessDecision {
             (self.conditions.supported_since, self.conditions.quorum_since) = (None, None);
             return stage;
         }
-        let awaits_known_peers =
-            !self.has_been_ready && !state.is_tip_recent && now < connected_since + rules.minority_timeout;
-        self.check_support(rules, state, now)
+        let awaits_known_peers = !self.has_been_ready
+            && !state.is_tip_recent
+            && !timer.has_passed(connected_since + rules.minority_timeout);
+        self.check_support(rules, state, timer)
             .or(check_known_peers(rules, state).filter(|_| awaits_known_peers))
     }
 
@@ -279,7 +287,13 @@ impl ReadinessDecision {
     }
 
     /// Returns `None` if the node has no seeds, or enough outbound peers confirm the tip.
-    fn check_support(&mut self, rules: &ReadinessRules, state: &Observation, now: Instant) -> Option<Stage> {
+    fn check_support(
+        &mut self,
+        rules: &ReadinessRules,
+        state: &Observation,
+        timer: &mut Timer,
+    ) -> Option<Stage> {
+        let now = timer.now;
         let (supporter_count, seed_count) =
             (state.list_supporters(PeerKind::Discovered).count(), rules.seed_count);
         let stage = Stage::UnconfirmedTip {
@@ -299,8 +313,9 @@ impl ReadinessDecision {
         let is_confirmed = (state.count_ready_supporters(PeerKind::Discovered) > 0
             && (has_quorum || state.is_tip_recent))
             || state.count_ready_supporters(PeerKind::Seed) >= SUFFICIENT_READY_SEED_COUNT
-            || quorum_since.is_some_and(|since| now >= since + SETTLED_DELAY)
-            || (accepts_minority && now >= *supported_since.get_or_insert(now) + rules.minority_timeout);
+            || quorum_since.is_some_and(|since| timer.has_passed(since + SETTLED_DELAY))
+            || (accepts_minority
+                && timer.has_passed(*supported_since.get_or_insert(now) + rules.minority_timeout));
         (!is_confirmed).then_some(stage)
     }
 }

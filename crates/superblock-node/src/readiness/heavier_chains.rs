@@ -144,6 +144,12 @@ impl HeavierChains {
         self.highest_block_work = 0;
     }
 
+    /// Returns the times at which the chains lapse without progress.
+    pub fn list_deadlines(&self) -> impl Iterator<Item = Instant> {
+        let start_times = [self.progress_time, self.close_race.map(|(start_time, _)| start_time)];
+        start_times.into_iter().flatten().map(|time| time + PROOF_TIMEOUT)
+    }
+
     /// Returns the distant chains that have not lapsed.
     pub fn list_proven_chains(&self, now: Instant) -> impl Iterator<Item = ProvenChain> {
         let is_live = self.progress_time.is_some_and(|time| now < time + PROOF_TIMEOUT);

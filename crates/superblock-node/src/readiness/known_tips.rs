@@ -10,12 +10,13 @@ use superblock_wire::{
 };
 use tokio::time::Instant;
 
+use super::progress::CURRENT_REPORT_AGE;
 use crate::peer::protocol::{Announcement, SyncStatus};
 
 /// How long a peer's tip is named without verified progress. A false announcement can make wallets refuse for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(300);
-/// The announcement of a connected peer is recorded again within this time.
-const CURRENT_ANNOUNCEMENT_AGE: Duration = Duration::from_secs(1);
+/// Above this number of entries, those that the stored tip has reached are removed.
+const MAXIMUM_ENTRY_COUNT: usize = 64;
 /// How long pending connects may still bring a heavier tip after the first announcement of a ready peer.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this time without the network's tip, a node names [`KnownTip::UNHEARD`] as it does at its start.
@@ -37,7 +38,7 @@ struct Entry {
 impl Entry {
     /// Returns whether the source is connected and ready.
     fn is_current(&self, now: Instant) -> bool {
-        self.ready_time.is_some_and(|time| now <= time + CURRENT_ANNOUNCEMENT_AGE)
+        self.ready_time.is_some_and(|time| now <= time + CURRENT_REPORT_AGE)
     }
 }
 
@@ -83,6 +84,9 @@ impl KnownTips {
 
     fn record_stored_tip(&mut self, tip: BlockReference) {
         self.stored_tip = Some(describe_block(tip));
+        if self.entries.len() > MAXIMUM_ENTRY_COUNT {
+            self.entries.retain(|_, entry| entry.tip.work > tip.work);
+        }
     }
 
     /// Records a tip whose work valid headers or an audit have shown.
@@ -132,7 +136,7 @@ impl KnownTips {
         let stored_work = self.stored_tip.map_or(0, |tip| tip.work);
         let has_expired_tip =
             self.entries.values().any(|entry| entry.tip.work > stored_work && self.has_expired(entry, now));
-        let timeout = if has_expired_tip { CURRENT_ANNOUNCEMENT_AGE } else { ISOLATION_TIMEOUT };
+        let timeout = if has_expired_tip { CURRENT_REPORT_AGE } else { ISOLATION_TIMEOUT };
         self.last_contact_time.is_none_or(|time| now >= time + timeout).then_some(KnownTip::UNHEARD)
     }
 
@@ -208,7 +212,7 @@ mod tests {
         };
         let list_works =
             |tips: &KnownTips, now| Vec::from_iter(tips.list_tips(0, now).iter().map(|tip| tip.work));
-        let now = start + 2 * CURRENT_ANNOUNCEMENT_AGE;
+        let now = start + 2 * CURRENT_REPORT_AGE;
         (1..=12).for_each(|index| announce_tip(&mut tips, index, 1000 + Work::from(index), start));
         assert_eq!(list_works(&tips, now), [1012, 1011, 1010, 1009]);
         (21..=25).for_each(|index| announce_tip(&mut tips, index, index.into(), now));

@@ -4,10 +4,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::RwLock;
 
-/// A claim is ready only for this long after the watchdog's last confirmation.
+/// A claim is ready only for this long after the last decision.
 pub const READINESS_LEASE: Duration = Duration::from_secs(3);
 
-/// A lease that was never renewed has no watchdog, and does not expire.
+/// A lease that was never renewed does not expire.
 #[derive(Default)]
 pub(crate) struct ReadinessLease {
     /// The monotonic clock excludes a suspended machine, and the wall clock can step back.
@@ -17,6 +17,14 @@ pub(crate) struct ReadinessLease {
 impl ReadinessLease {
     pub(super) fn renew_lease(&self, renewal_times: (Instant, SystemTime)) {
         *self.renewal_times.write() = Some(renewal_times);
+    }
+
+    /// Renews the lease unless it has expired. Only the watchdog renews an expired one, after it has ended the readiness.
+    pub(super) fn extend_lease(&self) {
+        let renewal_times = (Instant::now(), SystemTime::now());
+        if !self.is_expired() {
+            self.renew_lease(renewal_times);
+        }
     }
 
     pub fn is_expired(&self) -> bool {

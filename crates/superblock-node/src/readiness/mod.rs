@@ -12,6 +12,7 @@ mod monitor;
 mod problems;
 mod progress;
 mod seed_reports;
+mod timer;
 mod watchdog;
 
 pub(crate) use self::{

@@ -3,10 +3,14 @@
 use std::{
     collections::HashSet,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
-use superblock_wire::PublicKey;
-use tokio::{sync::mpsc, time::Instant};
+use superblock_wire::{PeerAddress, PublicKey};
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Instant, sleep_until},
+};
 
 use super::{
     ChainEvent, ClockStatus, Problem,
@@ -14,6 +18,7 @@ use super::{
     clock_checks::{ClockChecks, MAXIMUM_TIP_LEAD},
     decision::{Observation, PeerKind, PeerObservation, ReadinessDecision, ReadinessRules},
     seed_reports::{MAXIMUM_LAG, SeedClaim, Votes},
+    timer::Timer,
 };
 use crate::{
     NodeConfig, NodeHandle, Snapshot,
@@ -25,6 +30,9 @@ use crate::{
     },
     sync::SyncContext,
 };
+
+/// The least time between two decisions that the events of downloads cause.
+const EVENT_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Records the announcement of the seed or listed peer with `key`.
 pub(crate) fn record_announcement(handle: &NodeHandle, key: PublicKey, announcement: &Announcement) {
@@ -47,6 +55,13 @@ pub(crate) fn record_announcement(handle: &NodeHandle, key: PublicKey, announcem
 pub(crate) struct ReadinessMonitor {
     context: Arc<SyncContext>,
     events: mpsc::UnboundedReceiver<ChainEvent>,
+    /// The event that ended the last wait.
+    first_event: Option<ChainEvent>,
+    snapshots: watch::Receiver<()>,
+    /// That of the last decision.
+    timer: Timer,
+    /// The peers of the list, and their keys.
+    listed_peers: (Arc<Vec<PeerAddress>>, HashSet<PublicKey>),
     rules: ReadinessRules,
     has_miner: bool,
     /// The keys of the listed and earlier peers that the node dials at its start, without the seeds'.
@@ -65,6 +80,10 @@ impl ReadinessMonitor {
     ) -> Self {
         Self {
             events,
+            first_event: None,
+            snapshots: context.chain.handle.subscribe_snapshots(),
+            timer: Timer::new(Instant::now()),
+            listed_peers: Default::default(),
             rules: ReadinessRules {
                 minimum_work: config.network.minimum_work,
                 seed_count: 0,
@@ -99,13 +118,35 @@ impl ReadinessMonitor {
             <= prover.view().consensus().maximum_timestamp_step()
     }
 
+    /// Returns when [`Self::update_status`] is due, other than for a change of its arguments. Dropping the future loses nothing.
+    pub async fn wait_for_change(&mut self) {
+        let Timer { now: decision_time, next_deadline } = self.timer;
+        let receive_event = async {
+            if self.first_event.is_none() {
+                self.first_event = self.events.recv().await;
+            }
+            sleep_until(decision_time + EVENT_INTERVAL).await;
+        };
+        tokio::select! {
+            () = self.context.chain.handle.progress().decision_requests.notified() => {}
+            Ok(()) = self.snapshots.changed() => {}
+            () = receive_event => {}
+            () = sleep_until(next_deadline.unwrap_or(decision_time)), if next_deadline.is_some() => {}
+        }
+    }
+
     /// Decides and publishes the readiness, and returns the snapshot with the status to announce for it.
     pub fn update_status(&mut self, peers: &[Arc<Peer>], is_dialing: bool) -> (Arc<Snapshot>, SyncStatus) {
         let chain = self.context.chain.clone();
         let (handle, problems) = (&chain.handle, chain.handle.problems());
         // A download reports its blocks before it commits them, so no tip is judged without their events.
         let (snapshot, now) = (handle.load_snapshot(), Instant::now());
+        self.timer = Timer::new(now);
         self.record_events(&snapshot, now);
+        let listed_peers = handle.peer_list().get_peers();
+        if !Arc::ptr_eq(&listed_peers, &self.listed_peers.0) {
+            self.listed_peers = (listed_peers.clone(), listed_peers.iter().map(|peer| peer.key).collect());
+        }
         let observed_peers = Vec::from_iter(peers.iter().map(|peer| self.observe_peer(peer)));
         let clock_status = self.clock_checks.run_checks(&snapshot, peers);
         self.check_tip_work(&snapshot);
@@ -119,7 +160,7 @@ impl ReadinessMonitor {
         self.rules.seed_count = handle.lock_seed_reports().count_seeds();
         self.rules.known_count = self.rules.seed_count + self.known_keys.len();
         self.rules.is_miner = self.has_miner && !problems.has_fault();
-        let mut stage = self.decision.find_stage(&self.rules, &state, now);
+        let mut stage = self.decision.find_stage(&self.rules, &state, &mut self.timer);
         self.update_audits(&snapshot, peers, &state, stage.is_none(), now);
         handle.lock_known_tips().record_contact(stage.is_none(), state.is_dialing, now);
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
@@ -127,7 +168,8 @@ impl ReadinessMonitor {
             self.decision.reset_conditions();
             (stage, status) = (None, SyncStatus::Behind);
         }
-        *chain.unready_mining_tip.lock() = self.decision.permits_mining(&state, now).then(|| snapshot.tip());
+        let mining_tip = self.decision.permits_mining(&state, now).then(|| snapshot.tip());
+        chain.unready_mining_tip.send_if_modified(|old| std::mem::replace(old, mining_tip) != mining_tip);
         if let Some(stage) = stage {
             problems.report_problem(stage.get_problem(), stage);
         }
@@ -138,6 +180,7 @@ impl ReadinessMonitor {
             }
         }
         problems.clear_stages_except(stage.map(|stage| stage.get_problem()));
+        handle.progress().lease.extend_lease();
         (snapshot, status)
     }
 
@@ -145,7 +188,7 @@ impl ReadinessMonitor {
     fn record_events(&mut self, snapshot: &Snapshot, now: Instant) {
         let (chain, local) = (&self.context.chain, LocalTip::from(snapshot.prover()));
         let (chains, mut validated_tips) = (&mut self.decision.heavier_chains, Vec::new());
-        while let Ok(event) = self.events.try_recv() {
+        while let Some(event) = self.first_event.take().or_else(|| self.events.try_recv().ok()) {
             chains.record_event(event, local, now);
             if let ChainEvent::HeadersValidated { chain, .. } = event {
                 validated_tips.push(chain.tip);
@@ -178,17 +221,18 @@ impl ReadinessMonitor {
         let claimants = (peers.iter().zip(&state.peers))
             .filter(|(_, observed)| observed.claimed_work > snapshot.tip().work && !observed.is_deferred)
             .filter_map(|(peer, observed)| Some((observed.listed_key?, &**peer)));
-        self.audits.update_audits(&Vec::from_iter(claimants), snapshot, now);
+        self.audits.update_audits(&Vec::from_iter(claimants), snapshot, &mut self.timer);
     }
 
     /// One seed that supports the tip keeps the node ready, however many others claim more work without a proof.
-    fn check_tip_work(&self, snapshot: &Snapshot) {
+    fn check_tip_work(&mut self, snapshot: &Snapshot) {
         let handle = &self.context.chain.handle;
         let (local, problems) = (handle.clock().take_sample(), handle.problems());
         // A node that is catching up already reports that.
         let tip_work =
             (snapshot.is_ready() || problems.contains(Problem::BehindPeers)).then(|| snapshot.tip().work);
         let reports = handle.lock_seed_reports();
+        reports.list_deadlines().for_each(|deadline| self.timer.schedule_update(deadline));
         if reports.needs_survey(local, tip_work) {
             handle.survey_requests().notify_waiters();
         }
@@ -212,9 +256,7 @@ impl ReadinessMonitor {
         let kind = match peer.get_key() {
             None => PeerKind::Inbound,
             Some(key) if handle.lock_seed_reports().is_seed(&key) => PeerKind::Seed,
-            Some(key) if handle.peer_list().get_peers().iter().any(|peer| peer.key == key) => {
-                PeerKind::Listed
-            }
+            Some(key) if self.listed_peers.1.contains(&key) => PeerKind::Listed,
             Some(key) if self.known_keys.contains(&key) => PeerKind::Remembered,
             Some(_) => PeerKind::Discovered,
         };

@@ -5,11 +5,17 @@ use std::{
     time::Duration,
 };
 
+use tokio::sync::Notify;
+
 use super::lease::ReadinessLease;
 
-pub(super) const TICK: Duration = Duration::from_millis(250);
+/// The period of the watchdog, which is the only timer of an idle node's readiness. Each tick requests a decision.
+pub(super) const TICK: Duration = Duration::from_secs(1);
+/// Each decision records the connected peers again, so a report of at most this age is of a connected peer.
+pub(super) const CURRENT_REPORT_AGE: Duration = TICK.saturating_mul(2);
 /// The ticks without progress that count as a stall. Ticks, unlike time, exclude a suspended process.
-pub(super) const STALL_TICK_COUNT: u32 = 20;
+const STALL_TICK_COUNT: u32 = 5;
+
 /// Counts the ticks since a task last made progress.
 #[derive(Default)]
 pub(crate) struct ProgressMonitor {
@@ -30,7 +36,7 @@ impl ProgressMonitor {
     pub(super) fn record_tick(&self) -> Option<Duration> {
         let increment = u64::from(self.active_count.load(Relaxed) > 0);
         let tick_count =
-            u32::try_from(self.idle_tick_count.fetch_add(increment, Relaxed)).unwrap_or(u32::MAX);
+            u32::try_from(self.idle_tick_count.fetch_add(increment, Relaxed) + increment).unwrap_or(u32::MAX);
         (tick_count >= STALL_TICK_COUNT).then(|| TICK * tick_count)
     }
 }
@@ -55,4 +61,12 @@ pub(crate) struct ChainProgress {
     pub peer_network: ProgressMonitor,
     pub proof_server: ProgressMonitor,
     pub lease: ReadinessLease,
+    pub(super) decision_requests: Notify,
+}
+
+impl ChainProgress {
+    /// Makes the node decide its readiness again, because an input has changed.
+    pub fn request_decision(&self) {
+        self.decision_requests.notify_one();
+    }
 }

@@ -4,12 +4,16 @@
 //! small sample that hostile ones can dominate, so they only raise a suspicion. A *survey* of all seeds
 //! decides.
 
-use std::{collections::HashMap, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use superblock_chain::{Hash, Work};
 use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
+use super::progress::CURRENT_REPORT_AGE;
 use crate::peer::protocol::SyncStatus;
 
 /// The largest difference at which two clocks agree.
@@ -20,8 +24,8 @@ const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60 * 60);
 const REPORT_LIFETIME: Duration = Duration::from_secs(30);
 /// The time after a survey in which a minority's disagreeing clocks cause no further one.
 const MINORITY_SURVEY_INTERVAL: Duration = Duration::from_secs(10 * 60);
-/// The age up to which a claim comes from a connected seed.
-const CONNECTED_CLAIM_AGE: Duration = Duration::from_secs(1);
+/// The limit on the reports, which is two surveys. It bounds the cost of a vote with any number of seeds.
+const MAXIMUM_REPORT_COUNT: usize = 256;
 /// How long a claim of more work must stay unreached to cause a survey, and to count against the tip.
 const SUSPICIOUS_LAG: Duration = Duration::from_secs(2);
 pub(super) const MAXIMUM_LAG: Duration = Duration::from_secs(5);
@@ -86,9 +90,10 @@ pub(crate) struct Votes {
     pub opposing_count: usize,
 }
 
-/// The latest reports of every seed.
+/// The reports of the seeds that were heard last.
 #[derive(Default)]
 pub(crate) struct SeedReports {
+    seeds: HashSet<PublicKey>,
     reports: HashMap<PublicKey, SeedReport>,
     /// The recent samples of the other outbound peers.
     discovered_samples: HashMap<PublicKey, TimeSample>,
@@ -98,23 +103,34 @@ pub(crate) struct SeedReports {
 impl SeedReports {
     /// Keeps the reports of `keys`, which are the seeds from now on.
     pub fn replace_seeds(&mut self, keys: impl Iterator<Item = PublicKey>) {
-        let mut old_reports = std::mem::take(&mut self.reports);
-        for key in keys {
-            self.reports.entry(key).or_insert_with(|| old_reports.remove(&key).unwrap_or_default());
-        }
+        self.seeds = keys.collect();
+        self.reports.retain(|key, _| self.seeds.contains(key));
         self.survey_end_time = None;
     }
 
     pub fn count_seeds(&self) -> usize {
-        self.reports.len()
+        self.seeds.len()
     }
 
     pub fn is_seed(&self, key: &PublicKey) -> bool {
-        self.reports.contains_key(key)
+        self.seeds.contains(key)
+    }
+
+    /// Returns `None` unless `key` is a seed's. A new report may replace the oldest.
+    fn open_report(&mut self, key: PublicKey) -> Option<&mut SeedReport> {
+        self.seeds.get(&key)?;
+        if self.reports.len() >= MAXIMUM_REPORT_COUNT && !self.reports.contains_key(&key) {
+            let get_time = |report: &SeedReport| {
+                report.claim.map(|(time, _)| time).max(report.latest_sample.map(|sample| sample.instant))
+            };
+            let oldest_key = *self.reports.iter().min_by_key(|(_, report)| get_time(report))?.0;
+            self.reports.remove(&oldest_key);
+        }
+        Some(self.reports.entry(key).or_default())
     }
 
     pub fn record_time(&mut self, key: PublicKey, sample: TimeSample, local: TimeSample) {
-        if let Some(report) = self.reports.get_mut(&key) {
+        if let Some(report) = self.open_report(key) {
             report.latest_sample = Some(sample);
             report.confirming_sample =
                 sample.confirms_time(local).then_some(sample).or(report.confirming_sample);
@@ -138,7 +154,7 @@ impl SeedReports {
     }
 
     pub fn record_claim(&mut self, key: PublicKey, claim: SeedClaim, tip_work: Work, now: Instant) {
-        if let Some(report) = self.reports.get_mut(&key) {
+        if let Some(report) = self.open_report(key) {
             let older = report.unreached_claim.filter(|(_, work)| *work > tip_work);
             let is_heavier = claim.work > tip_work && !claim.has_future_tip;
             report.unreached_claim = is_heavier.then(|| older.unwrap_or((now, claim.work)));
@@ -237,6 +253,12 @@ impl SeedReports {
         votes
     }
 
+    /// Returns the times at which the unreached claims begin to count.
+    pub fn list_deadlines(&self) -> impl Iterator<Item = Instant> {
+        let claims = self.reports.values().filter_map(|report| report.unreached_claim);
+        claims.flat_map(|(time, _)| [time + SUSPICIOUS_LAG, time + MAXIMUM_LAG])
+    }
+
     /// A seed opposes the tip if that has not reached what the seed claimed [`MAXIMUM_LAG`] ago.
     pub fn count_tip_votes(&self, tip_work: Work, now: Instant) -> Votes {
         self.compare_tips(tip_work, REPORT_LIFETIME, MAXIMUM_LAG, now)
@@ -267,7 +289,7 @@ impl SeedReports {
     /// Returns whether known seeds dispute the clock, or the connected ones `tip_work` if it is set.
     pub fn needs_survey(&self, local: TimeSample, tip_work: Option<Work>) -> bool {
         let votes =
-            tip_work.map(|work| self.compare_tips(work, CONNECTED_CLAIM_AGE, SUSPICIOUS_LAG, local.instant));
+            tip_work.map(|work| self.compare_tips(work, CURRENT_REPORT_AGE, SUSPICIOUS_LAG, local.instant));
         let has_clock_mismatch = !self.compare_clocks(local, CONFIRMATION_LIFETIME).1.is_empty();
         (has_clock_mismatch
             && self.survey_end_time.is_none_or(|time| local.instant > time + MINORITY_SURVEY_INTERVAL))

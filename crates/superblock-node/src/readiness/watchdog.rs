@@ -1,4 +1,4 @@
-//! Renews the readiness lease and ends readiness on a fault, from a task that never waits for the disk or for a peer.
+//! Ends readiness on a fault, and requests the decisions that extend the lease, from a task that never waits for the disk or for a peer.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -10,21 +10,16 @@ use tokio::time::{MissedTickBehavior, interval};
 use super::{Problem, READINESS_LEASE, progress::TICK};
 use crate::chain_service::ChainService;
 
-/// The peer network, which decides readiness, must have run within this many ticks for a renewal of the lease.
-const RENEWAL_TICK_COUNT: u64 = 2;
-/// The ticks after an expired lease in which the node stays unready, and reads what its peers have announced.
-const RECOVERY_TICK_COUNT: u32 = 4;
-
 pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
     let (problems, progress) = (chain.handle.problems(), chain.handle.progress());
     let (mut changes, mut ticks) = (problems.subscribe(), interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut recovery_tick_count = 0_u32;
     loop {
         let mut renewal_times = None;
         tokio::select! {
             Ok(()) = changes.changed() => {}
             _ = ticks.tick() => {
+                let is_deciding = progress.peer_network.idle_tick_count.load(Relaxed) == 0;
                 let stalls = [
                     ("a commit", &progress.commit),
                     ("the peer network", &progress.peer_network),
@@ -33,14 +28,10 @@ pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
                 .map(|(name, monitor)| {
                     Some(format!("{name} has made no progress for {} s", monitor.record_tick()?.as_secs()))
                 });
-                let is_deciding = progress.peer_network.idle_tick_count.load(Relaxed) <= RENEWAL_TICK_COUNT;
-                renewal_times = is_deciding.then(|| (Instant::now(), SystemTime::now()));
-                recovery_tick_count = match progress.lease.is_expired() {
-                    true => RECOVERY_TICK_COUNT,
-                    false => recovery_tick_count.saturating_sub(1),
-                };
-                let expiry = (recovery_tick_count > 0)
+                // The problem lasts until the next tick, while the node reads what its peers have announced.
+                let expiry = (progress.lease.is_expired())
                     .then(|| format!("readiness was not confirmed for {} s", READINESS_LEASE.as_secs()));
+                renewal_times = (is_deciding && expiry.is_some()).then(|| (Instant::now(), SystemTime::now()));
                 problems.update_problem(Problem::ChainStalled, stalls.into_iter().flatten().next().or(expiry));
             }
         }
@@ -48,6 +39,7 @@ pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
             chain.set_readiness(&chain.handle.load_snapshot(), false);
         }
         renewal_times.inspect(|times| progress.lease.renew_lease(*times));
+        progress.request_decision();
     }
 }
 

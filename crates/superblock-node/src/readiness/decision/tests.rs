@@ -72,6 +72,7 @@ struct Simulation {
     decision: ReadinessDecision,
     has_adopted_fork: bool,
     now: Instant,
+    next_deadline: Option<Instant>,
 }
 
 impl Simulation {
@@ -93,6 +94,7 @@ impl Simulation {
             decision: ReadinessDecision::default(),
             has_adopted_fork: false,
             now: Instant::now(),
+            next_deadline: None,
         }
     }
 
@@ -110,7 +112,9 @@ impl Simulation {
         let chains = &mut self.decision.heavier_chains;
         event.inspect(|event| chains.record_event(*event, self.state.tip, self.now));
         chains.record_tip(self.state.tip, |_| self.has_adopted_fork);
-        let stage = self.decision.find_stage(&self.rules, &self.state, self.now);
+        let mut timer = Timer::new(self.now);
+        let stage = self.decision.find_stage(&self.rules, &self.state, &mut timer);
+        self.next_deadline = timer.next_deadline;
         self.state.is_ready = stage.is_none();
         stage
     }
@@ -127,9 +131,13 @@ impl Simulation {
         }))
     }
 
-    /// Returns the first second in which the node is ready, without any event.
+    /// Returns the first second in which the node is ready, without any event. The previous decision must have scheduled it.
     fn find_ready_second(&mut self) -> Option<u64> {
-        (0..3600).find(|_| self.step(None).is_none())
+        (0..3600).find(|seconds| {
+            let (deadline, is_ready) = (self.next_deadline, self.step(None).is_none());
+            assert!(!is_ready || *seconds == 0 || deadline.is_some_and(|deadline| deadline <= self.now));
+            is_ready
+        })
     }
 
     fn permits_mining(&self) -> bool {

@@ -169,3 +169,17 @@ fn future_chain_is_rejected_only_by_a_surveyed_majority_with_the_local_time() {
     fixture.record_claims(1..3, TIP_WORK, true);
     assert!(!fixture.reports.rejects_future_chain(fixture.read_clock(0), |_, _| false));
 }
+
+#[test]
+fn only_the_latest_reports_of_a_large_list_are_kept() {
+    let create_key =
+        |index: u64| PublicKey(std::array::from_fn(|byte_index| index.to_le_bytes()[byte_index % 8]));
+    let mut fixture = Fixture::new(0);
+    fixture.reports.replace_seeds((0..1000).map(create_key));
+    for index in 0..1000 {
+        fixture.elapsed = Duration::from_secs(index);
+        fixture.reports.record_time(create_key(index), fixture.read_clock(0), fixture.read_clock(0));
+    }
+    let expected_keys = HashSet::from_iter((1000 - MAXIMUM_REPORT_COUNT as u64..1000).map(create_key));
+    assert_eq!(HashSet::<_>::from_iter(fixture.reports.reports.into_keys()), expected_keys);
+}
