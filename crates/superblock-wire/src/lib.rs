@@ -4,6 +4,7 @@
 //! Nothing here performs I/O. On the honest node's side, a [`StreamResponder`] and a
 //! [`DatagramResponder`](datagram::DatagramResponder) answer from a [`TipSource`].
 
+mod admission;
 mod attestation;
 mod claim;
 mod complaint;
@@ -28,6 +29,7 @@ mod text_file;
 mod tip_source;
 mod toml_text;
 
+pub use admission::{AdmissionStage, EntryStatus, StreamHello, Ticket};
 pub use attestation::{
     Attestation, Challenge, MAXIMUM_MARK_COUNT, MAXIMUM_RELAYED_ATTESTATIONS_BYTES, Marks,
     RelayedAttestations, SignedAttestation,
@@ -46,6 +48,6 @@ pub use responder::{RespondError, build_claim, build_details, build_responses, e
 pub use roles::{MAXIMUM_MONITOR_COUNT, RoleError, Roles};
 #[cfg(feature = "signature-cache")]
 pub use signature_cache::enable_signature_cache;
-pub use stream_responder::{StreamResponder, build_unknown_tip};
+pub use stream_responder::{StreamResponder, build_unknown_tip, build_wait_response};
 pub use text_file::{FileError, TextFile};
 pub use tip_source::{TipSource, encode_update};

@@ -8,7 +8,7 @@ use superblock_chain::Hash;
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Segment};
 
 use crate::{
-    Complaint, KnownTip, RelayedAttestations, SigningKey,
+    Complaint, EntryStatus, KnownTip, RelayedAttestations, SigningKey,
     datagram::{Nonce, SignedClaim},
     relay::{RelayRequest, RelayedClaims},
 };
@@ -185,6 +185,10 @@ pub enum Response {
         /// The argument of [`SignedClaim::with_known_tips`].
         known_tips: Vec<KnownTip>,
     },
+    /// Answers the [`StreamHello`](crate::StreamHello) of an admitted connection. Its wait is 0.
+    Hello(EntryStatus),
+    /// Replaces all responses to a message with a [`StreamHello`](crate::StreamHello). The node then closes the connection.
+    Wait(EntryStatus),
 }
 
 /// Why a node refused a transaction.

@@ -1,12 +1,12 @@
 //! The honest node's side of one connection.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use superblock_proof::Prover;
 
 use crate::{
-    KeyPair, MARKED_DETAILS_REQUEST, TipSource,
-    datagram::sign_current_claims,
+    AdmissionStage, EntryStatus, KeyPair, MARKED_DETAILS_REQUEST, StreamHello, Ticket, TipSource,
+    datagram::{CookieFields, CookieKey, CookieKind, sign_current_claims},
     known_tip::build_known_tips,
     message::{MAXIMUM_BATCH_LENGTH, Request, Response, decode},
     responder::{RespondError, build_details, build_responses, encode_responses},
@@ -20,12 +20,14 @@ pub struct StreamResponder {
     selection: Option<(Arc<Prover>, bool)>,
     /// Whether the last batch began with [`MARKED_DETAILS_REQUEST`].
     accepts_known_tips: bool,
+    /// The ticket in the response to a [`StreamHello`].
+    pub ticket: Ticket,
 }
 
 impl StreamResponder {
     /// Returns the responder of a new connection to the node that has `key_pair`.
     pub fn new(key_pair: KeyPair) -> Self {
-        Self { key_pair, selection: None, accepts_known_tips: false }
+        Self { key_pair, selection: None, accepts_known_tips: false, ticket: Ticket::default() }
     }
 
     /// Returns the selected tip's prover. If none was selected, selects the current one.
@@ -72,6 +74,9 @@ impl StreamResponder {
             let signed = sign_current_claims(&genesis, &self.key_pair, source, &[*nonce]).remove(0);
             return Ok(vec![Response::SignedClaim { known_tips: signed.known_tips().to_vec(), signed }]);
         }
+        if StreamHello::from_request(request).is_some() {
+            return Ok(vec![Response::Hello(EntryStatus::build(source, self.ticket))]);
+        }
         let (signing_key, accepts_known_tips) = (self.key_pair.signing_key(), self.accepts_known_tips);
         let (prover, is_ready) = self.get_selection(source);
         match request {
@@ -105,7 +110,11 @@ impl StreamResponder {
 
     /// Returns the encoded responses to an encoded request, which may be a batch.
     pub fn respond(&mut self, source: &dyn TipSource, message: &[u8]) -> Result<Vec<Vec<u8>>, RespondError> {
-        let Some(requests) = self.unpack_request(source, decode(message)?)? else {
+        let request = decode(message)?;
+        if let Some(response) = build_wait_response(source, &request) {
+            return encode_responses(&[response]);
+        }
+        let Some(requests) = self.unpack_request(source, request)? else {
             return encode_responses(&[build_unknown_tip(source)]);
         };
         let mut messages = Vec::new();
@@ -114,6 +123,19 @@ impl StreamResponder {
         }
         Ok(messages)
     }
+}
+
+/// Returns the response to `request` if [`TipSource::get_wait`] defers it. A connection has no clock, so every ticket counts as due.
+pub fn build_wait_response(source: &dyn TipSource, request: &Request) -> Option<Response> {
+    let kind = StreamHello::find_in_request(request)?.cookie.and_then(|cookie| cookie.get_unverified_kind());
+    let wait = source.get_wait(match kind {
+        None => AdmissionStage::Hello,
+        Some(kind) if kind.is_ticket() => AdmissionStage::DueTicket,
+        Some(_) => AdmissionStage::Request,
+    });
+    let fields = CookieFields { kind: CookieKind::Ticket, time: Duration::ZERO, serial: 0 };
+    let cookie = CookieKey([0; 16]).create_cookie(fields, SocketAddr::from(([0; 4], 0)));
+    (!wait.is_zero()).then(|| Response::Wait(EntryStatus::build(source, Ticket::new(cookie, wait))))
 }
 
 /// Returns the response to a batch whose tip `source` does not serve.

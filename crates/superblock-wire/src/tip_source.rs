@@ -1,13 +1,13 @@
 //! What the responders need of a node.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use superblock_chain::{Hash, ReadError, Work};
 use superblock_proof::{Prover, Update};
 
 use crate::{
-    Attestation, Claim, ClaimDetails, Complaint, KnownTip, ProcessId, RelayedAttestations, Request,
-    build_claim, build_details,
+    AdmissionStage, Attestation, Claim, ClaimDetails, Complaint, KnownTip, ProcessId, RelayedAttestations,
+    Request, build_claim, build_details,
     datagram::encode_query_body,
     encode,
     message::{ShortHash, shorten_hash},
@@ -27,6 +27,17 @@ pub trait TipSource {
     /// Returns false while the node is catching up.
     fn is_ready(&self) -> bool {
         true
+    }
+
+    /// Returns whether clients should take their claims through a relay.
+    fn is_busy(&self) -> bool {
+        false
+    }
+
+    /// Returns the time for which the responders defer a client that accepts waits. A node whose decision has a state
+    /// makes it before it calls them.
+    fn get_wait(&self, _stage: AdmissionStage) -> Duration {
+        Duration::ZERO
     }
 
     /// Returns the tips that the node knows of, in any order. The responders name those that are heavier than an unready claim.

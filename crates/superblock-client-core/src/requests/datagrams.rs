@@ -60,8 +60,11 @@ impl RequestTable {
                     && sent.run_time + timeout <= run_time
             });
             let follows_loss = lost.map(|sent| sent.is_reported = true).is_some();
-            let datagram = build_request(tag)
-                .encode_with_flags(RequestFlags { accepts_overload_mark: true, follows_loss });
+            let datagram = build_request(tag).encode_with_flags(RequestFlags {
+                accepts_overload_mark: true,
+                follows_loss,
+                accepts_wait: false,
+            });
             timeouts.clock_mut().uplink_mut().record_send(id, datagram.len());
             self.actions.push_back(Action::SendDatagram { endpoint, datagram });
             self.sent_datagrams.push(SentDatagram {

@@ -222,7 +222,9 @@ impl DatagramService {
                 }
                 DatagramReply::Attestation { .. } => DatagramOutcome::Attestation,
                 DatagramReply::Data { .. } => DatagramOutcome::Data,
-                DatagramReply::Unavailable { .. } => DatagramOutcome::Unavailable,
+                DatagramReply::Unavailable { .. } | DatagramReply::Wait { .. } => {
+                    DatagramOutcome::Unavailable
+                }
             };
             metrics.record_datagrams(outcome, 1);
         });

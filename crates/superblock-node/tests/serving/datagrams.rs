@@ -341,7 +341,7 @@ async fn reported_losses_set_the_overload_mark_for_clients_that_accept_it() {
     let client = Client::connect(&fixture).await;
     let count_marks = async |accepts_overload_mark, follows_loss| {
         let (flags, request_count, mut mark_count) =
-            (RequestFlags { accepts_overload_mark, follows_loss }, 32, 0);
+            (RequestFlags { accepts_overload_mark, follows_loss, accepts_wait: false }, 32, 0);
         for _ in 0..request_count {
             let request = DatagramRequest::Claim { tag: TAG, nonce: rand::random(), stripe: None };
             client.socket.send(&request.encode_with_flags(flags)).await.unwrap();
@@ -368,7 +368,7 @@ async fn losses_that_one_source_reports_set_no_overload_mark_for_another() {
         let (client, mut mark_count) = (Client { fixture: &fixture, socket }, 0);
         for _ in 0..64 {
             let request = DatagramRequest::Claim { tag: TAG, nonce: rand::random(), stripe: None };
-            let flags = RequestFlags { accepts_overload_mark: true, follows_loss };
+            let flags = RequestFlags { accepts_overload_mark: true, follows_loss, accepts_wait: false };
             client.socket.send(&request.encode_with_flags(flags)).await.unwrap();
         }
         for _ in 0..64 {

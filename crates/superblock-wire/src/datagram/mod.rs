@@ -5,14 +5,16 @@
 //! verifies itself.
 
 mod cookie;
-mod overload;
+mod flags;
 mod peer_request;
 mod query;
 mod responder;
 mod signed_claim;
 
-pub use cookie::{COOKIE_EPOCH, Cookie};
-pub use overload::{LOSS_BIT, RequestFlags, has_overload_mark, set_overload_mark};
+pub use cookie::{
+    COOKIE_LIFETIME, Cookie, CookieFields, CookieKey, CookieKind, MAXIMUM_WAIT, TICKET_LIFETIME,
+};
+pub use flags::{LOSS_BIT, RequestFlags, has_overload_mark, set_overload_mark};
 pub use peer_request::{PeerAuthenticator, PeerRequest, Subject};
 pub use query::{encode_query_body, is_query_request};
 pub(crate) use responder::sign_current_claims;
@@ -24,7 +26,7 @@ pub use superblock_proof::MAXIMUM_UPDATE_LENGTH;
 
 pub use crate::nonce_tree::Nonce;
 use crate::{
-    Complaint, MAXIMUM_MONITOR_COUNT, SignedAttestation,
+    Complaint, EntryStatus, MAXIMUM_MONITOR_COUNT, SignedAttestation, Ticket,
     attestation::MAXIMUM_ATTESTATION_BYTES,
     message::{Request, ShortHash},
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
@@ -43,8 +45,7 @@ const CHUNK_OVERHEAD: usize = 4 + 4 + 2;
 const DATA_REPLY_OVERHEAD: usize = HEADER_SIZE + CHUNK_OVERHEAD;
 /// The size limit of a [`DatagramReply::Claim`] without a stripe.
 const CLAIM_REPLY_SIZE: usize = HEADER_SIZE + SignedClaim::MAXIMUM_SIZE + size_of::<Cookie>() + 1;
-/// The size limit of a [`DatagramReply::Hello`].
-const HELLO_REPLY_SIZE: usize = HEADER_SIZE + size_of::<Cookie>() + 10;
+const _: () = assert!(HEADER_SIZE + EntryStatus::MAXIMUM_SIZE <= CLAIM_REPLY_SIZE);
 /// The size limit of a [`DatagramReply::Attestation`].
 const ATTESTATION_REPLY_SIZE: usize = HEADER_SIZE + MAXIMUM_ATTESTATION_BYTES + size_of::<Cookie>();
 const _: () = assert!(ATTESTATION_REPLY_SIZE <= MAXIMUM_DATAGRAM_SIZE);
@@ -62,12 +63,13 @@ pub const CLAIM_REQUEST: u8 = 0x11;
 const DATA_REQUEST: u8 = 0x12;
 const QUERY_REQUEST: u8 = 0x13;
 const RELAY_REQUEST: u8 = 0x14;
-const HELLO_REQUEST: u8 = 0x15;
 const ATTEST_REQUEST: u8 = 0x16;
 const ATTESTATION_REQUEST: u8 = 0x17;
 const COMPLAINT: u8 = 0x18;
 /// The first bytes of the requests that need no cookie.
-pub const COOKIELESS_REQUESTS: [u8; 4] = [CLAIM_REQUEST, HELLO_REQUEST, ATTESTATION_REQUEST, COMPLAINT];
+pub const COOKIELESS_REQUESTS: [u8; 3] = [CLAIM_REQUEST, ATTESTATION_REQUEST, COMPLAINT];
+/// The first byte of padding that makes a claim request without a stripe a [`DatagramRequest::Hello`].
+const HELLO_MARKER: u8 = 2;
 const CLAIM_REPLY: u8 = 0x91;
 const DATA_REPLY: u8 = 0x92;
 const UNAVAILABLE_REPLY: u8 = 0x93;
@@ -75,6 +77,7 @@ const UNAVAILABLE_REPLY: u8 = 0x93;
 const KNOWN_TIPS_REPLY: u8 = 0x94;
 const HELLO_REPLY: u8 = 0x95;
 const ATTESTATION_REPLY: u8 = 0x96;
+const WAIT_REPLY: u8 = 0x97;
 
 /// Chosen by the client and echoed in each reply. It is not authenticated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -166,10 +169,14 @@ pub enum DatagramRequest {
         /// The nonce and the peers.
         request: RelayRequest,
     },
-    /// Answered by [`DatagramReply::Hello`].
+    /// Answered by [`DatagramReply::Hello`]. Release 0.4.0 reads it as a [`Self::Claim`] without a stripe.
     Hello {
         /// Echoed in the reply.
         tag: Tag,
+        /// Only release 0.4.0 uses it.
+        nonce: Nonce,
+        /// A node whose wait would be longer sends no reply.
+        wait_limit_ms: Option<u32>,
     },
     /// Like [`Self::Relay`], answered with an encoded [`RelayedAttestations`](crate::RelayedAttestations).
     Attest {
@@ -223,14 +230,19 @@ pub enum DatagramReply {
         /// The request's tag.
         tag: Tag,
     },
-    /// It has no claim, so a node that the client has not drawn cannot prevent a decision.
+    /// The answer to a hello.
     Hello {
         /// The request's tag.
         tag: Tag,
-        /// As in [`Self::Claim`].
-        cookie: Cookie,
-        /// The version of the node's signed list, or 0.
-        list_version: u64,
+        /// The ticket and the node's state.
+        status: EntryStatus,
+    },
+    /// Replaces the replies to a request with a valid cookie and [`RequestFlags::accepts_wait`].
+    Wait {
+        /// The request's tag.
+        tag: Tag,
+        /// When to repeat the request, and with which cookie.
+        ticket: Ticket,
     },
     /// A monitor's statement.
     Attestation {
@@ -278,7 +290,7 @@ impl DatagramRequest {
         | Self::Data { tag, .. }
         | Self::Query { tag, .. }
         | Self::Relay { tag, .. }
-        | Self::Hello { tag }
+        | Self::Hello { tag, .. }
         | Self::Attest { tag, .. }
         | Self::Attestation { tag, .. }
         | Self::Complaint { tag, .. }) = self;
@@ -305,7 +317,7 @@ impl DatagramRequest {
                 CLAIM_REPLY_SIZE
                     + stripe.map_or(0, |range| CHUNK_OVERHEAD + range.length.min(STRIPE_LENGTH) as usize)
             }
-            Self::Hello { .. } => HELLO_REPLY_SIZE,
+            Self::Hello { .. } => CLAIM_REPLY_SIZE,
             Self::Attestation { .. } => ATTESTATION_REPLY_SIZE,
             _ => HEADER_SIZE,
         };
@@ -322,7 +334,9 @@ impl DatagramRequest {
             Self::Relay { tag, cookie, ref request } => {
                 encode_datagram(RELAY_REQUEST, tag, &(cookie, request))
             }
-            Self::Hello { tag } => encode_datagram(HELLO_REQUEST, tag, &()),
+            Self::Hello { tag, nonce, wait_limit_ms } => {
+                encode_datagram(CLAIM_REQUEST, tag, &(nonce, None::<ByteRange>, HELLO_MARKER, wait_limit_ms))
+            }
             Self::Attest { tag, cookie, ref request } => {
                 encode_datagram(ATTEST_REQUEST, tag, &(cookie, request))
             }
@@ -346,7 +360,13 @@ impl DatagramRequest {
         let (request, padding) = match split_header(datagram)? {
             (CLAIM_REQUEST, tag, fields) => {
                 let ((nonce, stripe), padding) = postcard::take_from_bytes(fields).ok()?;
-                (Self::Claim { tag, nonce, stripe }, padding)
+                match (stripe, padding) {
+                    (None, [HELLO_MARKER, fields @ ..]) => {
+                        let (wait_limit_ms, padding) = postcard::take_from_bytes(fields).ok()?;
+                        (Self::Hello { tag, nonce, wait_limit_ms }, padding)
+                    }
+                    _ => (Self::Claim { tag, nonce, stripe }, padding),
+                }
             }
             (DATA_REQUEST, tag, fields) => {
                 let ((tip, range, cookie), padding): ((Option<_>, _, Option<_>), _) =
@@ -364,7 +384,6 @@ impl DatagramRequest {
                 (request.peers.len() <= MAXIMUM_RELAYED_PEERS)
                     .then_some((Self::Relay { tag, cookie, request }, padding))?
             }
-            (HELLO_REQUEST, tag, padding) => (Self::Hello { tag }, padding),
             (ATTEST_REQUEST, tag, fields) => {
                 let ((cookie, request), padding): ((_, RelayRequest), _) =
                     postcard::take_from_bytes(fields).ok()?;
@@ -393,6 +412,7 @@ impl DatagramReply {
         | Self::Data { tag, .. }
         | Self::Unavailable { tag }
         | Self::Hello { tag, .. }
+        | Self::Wait { tag, .. }
         | Self::Attestation { tag, .. }) = self;
         *tag
     }
@@ -413,9 +433,8 @@ impl DatagramReply {
             }
             Self::Data { tag, chunk } => append_datagram(bytes, DATA_REPLY, *tag, chunk),
             Self::Unavailable { tag } => append_datagram(bytes, UNAVAILABLE_REPLY, *tag, &()),
-            Self::Hello { tag, cookie, list_version } => {
-                append_datagram(bytes, HELLO_REPLY, *tag, &(cookie, list_version))
-            }
+            Self::Hello { tag, status } => append_datagram(bytes, HELLO_REPLY, *tag, status),
+            Self::Wait { tag, ticket } => append_datagram(bytes, WAIT_REPLY, *tag, ticket),
             Self::Attestation { tag, signed, cookie } => {
                 append_datagram(bytes, ATTESTATION_REPLY, *tag, &(signed, cookie))
             }
@@ -426,7 +445,7 @@ impl DatagramReply {
     /// length is at most [`MAXIMUM_BODY_LENGTH`].
     pub fn decode(datagram: &[u8]) -> Option<Self> {
         let (kind, tag, fields) = split_header(datagram)?;
-        match (overload::remove_overload_mark(kind), tag, fields) {
+        match (flags::remove_overload_mark(kind), tag, fields) {
             (CLAIM_REPLY, tag, fields) => {
                 let (signed, cookie, stripe): (_, _, Option<Chunk>) = crate::decode(fields).ok()?;
                 Some(Self::Claim { tag, signed, cookie, stripe: stripe.filter(Chunk::is_valid) })
@@ -439,9 +458,10 @@ impl DatagramReply {
                 crate::decode(fields).ok().filter(Chunk::is_valid).map(|chunk| Self::Data { tag, chunk })
             }
             (UNAVAILABLE_REPLY, tag, []) => Some(Self::Unavailable { tag }),
-            (HELLO_REPLY, tag, fields) => crate::decode(fields)
-                .ok()
-                .map(|(cookie, list_version)| Self::Hello { tag, cookie, list_version }),
+            (HELLO_REPLY, tag, fields) => {
+                crate::decode(fields).ok().map(|status| Self::Hello { tag, status })
+            }
+            (WAIT_REPLY, tag, fields) => crate::decode(fields).ok().map(|ticket| Self::Wait { tag, ticket }),
             (ATTESTATION_REPLY, tag, fields) => {
                 crate::decode(fields).ok().map(|(signed, cookie)| Self::Attestation { tag, signed, cookie })
             }

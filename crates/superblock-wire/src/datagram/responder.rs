@@ -5,11 +5,11 @@ use std::{net::SocketAddr, time::Duration};
 use superblock_chain::Hash;
 
 use super::{
-    CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, MAXIMUM_BODY_LENGTH, Nonce, STRIPE_LENGTH,
-    SignedClaim, Tag,
+    CHUNK_LENGTH, Chunk, Cookie, CookieFields, CookieKey, CookieKind, DatagramReply, DatagramRequest,
+    MAXIMUM_BODY_LENGTH, MAXIMUM_WAIT, Nonce, STRIPE_LENGTH, SignedClaim, Tag, set_overload_mark,
 };
 use crate::{
-    KeyPair, TipSource, encode,
+    AdmissionStage, EntryStatus, KeyPair, Ticket, TipSource, encode,
     known_tip::{build_known_tips, is_marked_nonce},
     message::shorten_hash,
 };
@@ -19,7 +19,7 @@ use crate::{
 pub struct DatagramResponder {
     genesis: Hash,
     key_pair: KeyPair,
-    cookie_secret: [u8; 16],
+    cookie_key: CookieKey,
 }
 
 /// Returns up to `length` bytes of `body` from `offset`, in one or more chunks.
@@ -67,12 +67,36 @@ pub(crate) fn sign_current_claims(
 impl DatagramResponder {
     /// `cookie_secret` must be random, and new at each start of a node.
     pub fn new(genesis: Hash, key_pair: KeyPair, cookie_secret: [u8; 16]) -> Self {
-        Self { genesis, key_pair, cookie_secret }
+        Self { genesis, key_pair, cookie_key: CookieKey(cookie_secret) }
     }
 
     /// Returns whether this responder gave `cookie` to `address` recently.
     pub fn verify_cookie(&self, cookie: Cookie, address: SocketAddr, now: Duration) -> bool {
-        cookie.is_valid(&self.cookie_secret, address, now)
+        self.cookie_key.read_cookie(cookie, address, now).is_some()
+    }
+
+    fn create_ticket(&self, address: SocketAddr, now: Duration, wait: Duration) -> Ticket {
+        let kind = if wait.is_zero() { CookieKind::Hello } else { CookieKind::Ticket };
+        let fields = CookieFields { kind, time: now + wait.min(MAXIMUM_WAIT), serial: 0 };
+        Ticket::new(self.cookie_key.create_cookie(fields, address), wait)
+    }
+
+    /// Returns the reply to a `request` that accepts waits, if its ticket is not due or [`TipSource::get_wait`] defers it.
+    pub fn build_wait_reply(
+        &self,
+        source: &dyn TipSource,
+        now: Duration,
+        address: SocketAddr,
+        request: &DatagramRequest,
+    ) -> Option<DatagramReply> {
+        let fields = self.cookie_key.read_cookie(request.get_cookie()?, address, now)?;
+        let wait = match fields.kind.is_ticket() {
+            true if now < fields.time => fields.time - now,
+            true => source.get_wait(AdmissionStage::DueTicket),
+            false => source.get_wait(AdmissionStage::Request),
+        };
+        let tag = request.get_tag();
+        (!wait.is_zero()).then(|| DatagramReply::Wait { tag, ticket: self.create_ticket(address, now, wait) })
     }
 
     /// Passes each reply to `send_reply` with the index of its request, in the order of `requests`.
@@ -94,7 +118,8 @@ impl DatagramResponder {
             sign_current_claims(genesis, key_pair, source, &Vec::from_iter(nonces)).into_iter();
         for (index, &(address, ref request)) in requests.iter().enumerate() {
             let tag = request.get_tag();
-            let create_cookie = || Cookie::create(&self.cookie_secret, address, now);
+            let cookie_fields = CookieFields { kind: CookieKind::Claim, time: now, serial: 0 };
+            let create_cookie = || self.cookie_key.create_cookie(cookie_fields, address);
             let mut send_body = |body: Option<&[u8]>, offset, length| match body {
                 Some(body) => {
                     split_body(tag, body, offset, length).for_each(|reply| send_reply(index, reply))
@@ -111,9 +136,14 @@ impl DatagramResponder {
                     });
                     send_reply(index, DatagramReply::Claim { tag, signed, cookie: create_cookie(), stripe });
                 }
-                DatagramRequest::Hello { .. } => {
-                    let list_version = source.get_list_version();
-                    send_reply(index, DatagramReply::Hello { tag, cookie: create_cookie(), list_version });
+                DatagramRequest::Hello { wait_limit_ms, .. } => {
+                    let ticket = self.create_ticket(address, now, source.get_wait(AdmissionStage::Hello));
+                    if wait_limit_ms.is_none_or(|limit| ticket.wait_ms <= limit) {
+                        send_reply(
+                            index,
+                            DatagramReply::Hello { tag, status: EntryStatus::build(source, ticket) },
+                        );
+                    }
                 }
                 DatagramRequest::Attestation { nonce, .. } => {
                     let signed = source.build_attestation().map(|own| own.sign(genesis, key_pair, &nonce));
@@ -158,9 +188,16 @@ impl DatagramResponder {
         address: SocketAddr,
         datagram: &[u8],
     ) -> Vec<Vec<u8>> {
+        let Some((request, flags)) = DatagramRequest::decode_with_flags(datagram) else { return Vec::new() };
+        if flags.accepts_wait
+            && let Some(reply) = self.build_wait_reply(source, now, address, &request)
+        {
+            return vec![reply.encode()];
+        }
         let mut replies = Vec::new();
-        if let Some(request) = DatagramRequest::decode(datagram) {
-            self.respond(source, now, &[(address, request)], |_, reply| replies.push(reply.encode()));
+        self.respond(source, now, &[(address, request)], |_, reply| replies.push(reply.encode()));
+        if flags.accepts_overload_mark && source.is_busy() {
+            replies.iter_mut().for_each(|reply| set_overload_mark(reply));
         }
         replies
     }

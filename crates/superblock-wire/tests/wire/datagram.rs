@@ -237,14 +237,14 @@ fn a_chunk_outside_its_body_does_not_decode() {
 
 #[test]
 fn a_cookie_binds_the_address_and_the_machine_and_expires() {
-    let cookie = request_cookie(&create_responder(0), COOKIE_EPOCH * 3 / 2);
+    let cookie = request_cookie(&create_responder(0), COOKIE_LIFETIME / 2);
     let request = DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie }.encode();
     for (secret_byte, address, now, is_valid) in [
-        (0, create_address(1), COOKIE_EPOCH * 3 - Duration::from_secs(1), true),
-        (0, create_address(1), COOKIE_EPOCH * 3, false),
-        (0, create_address(2), COOKIE_EPOCH * 2, false),
-        (0, ([127, 0, 0, 2], 1).into(), COOKIE_EPOCH * 2, false),
-        (1, create_address(1), COOKIE_EPOCH * 2, false),
+        (0, create_address(1), COOKIE_LIFETIME * 3 / 2 - Duration::from_secs(1), true),
+        (0, create_address(1), COOKIE_LIFETIME * 3 / 2, false),
+        (0, create_address(2), COOKIE_LIFETIME, false),
+        (0, ([127, 0, 0, 2], 1).into(), COOKIE_LIFETIME, false),
+        (1, create_address(1), COOKIE_LIFETIME, false),
     ] {
         let replies = create_responder(secret_byte).respond_to_datagram(&*PROVER, now, address, &request);
         assert_eq!(replies != [DatagramReply::Unavailable { tag: TAG }.encode()], is_valid);
@@ -257,8 +257,8 @@ fn flags_change_no_field_of_a_request() {
     let cookie = decode(&[255; 8]).unwrap();
     let data = DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie };
     for (request, accepts_overload_mark) in [(&claim, true), (&claim, false), (&data, false)] {
-        for follows_loss in [false, true] {
-            let flags = RequestFlags { accepts_overload_mark, follows_loss };
+        for (follows_loss, accepts_wait) in [(false, false), (true, false), (false, true)] {
+            let flags = RequestFlags { accepts_overload_mark, follows_loss, accepts_wait };
             let datagram = request.encode_with_flags(flags);
             assert_eq!(DatagramRequest::decode_with_flags(&datagram), Some((request.clone(), flags)));
             assert_eq!(datagram == request.encode(), flags == RequestFlags::default());

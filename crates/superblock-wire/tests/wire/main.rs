@@ -1,5 +1,6 @@
 //! Tests of the crate's public API.
 
+mod admission;
 mod datagram;
 mod fixture;
 mod known_tips;

@@ -160,10 +160,11 @@ fn send_datagram(source: &dyn TipSource, request: &DatagramRequest) -> Vec<Datag
 #[test]
 fn a_hello_gives_the_list_version_and_the_cookie_without_which_no_attestation_is_relayed() {
     let source = MonitorSource::default();
-    let replies = send_datagram(&source, &DatagramRequest::Hello { tag: TAG });
-    let [DatagramReply::Hello { tag: TAG, cookie, list_version: u64::MAX }] = replies[..] else {
-        panic!("{replies:?}")
-    };
+    let replies =
+        send_datagram(&source, &DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None });
+    let [DatagramReply::Hello { tag: TAG, status }] = replies[..] else { panic!("{replies:?}") };
+    let cookie = status.ticket.cookie;
+    assert_eq!(status.list_version, u64::MAX);
     let request = RelayRequest { nonce: [1; 16], peers: vec![[0; 8]; MAXIMUM_MONITOR_COUNT] };
     let request_attestations = |cookie| {
         send_datagram(&source, &DatagramRequest::Attest { tag: TAG, cookie, request: request.clone() })

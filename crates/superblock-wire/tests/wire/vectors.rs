@@ -79,12 +79,21 @@ fn describe_relay_exchange(batch_length: usize) -> Value {
 /// The monitors have the private keys 1 and 2, and the second is omitted.
 fn describe_attestation_exchange() -> Value {
     let (batch, tag, cookie) = (create_batch(5), Tag { session: 1, request: 2 }, Cookie::default());
+    let ticket = superblock_wire::Ticket { cookie, wait_ms: 400 };
+    let status = superblock_wire::EntryStatus {
+        ticket,
+        list_version: 300,
+        is_busy: true,
+        is_ready: true,
+        tip: [2; 20],
+    };
     let peers = [1, 2].map(|byte| shorten_key(&create_key_pair(byte).public_key())).into();
     let request = RelayRequest { nonce: create_nonce(3), peers };
     let signed = sign_attestation(create_attestation(&*PROVER, 1, 2), batch.root());
     json!({
-        "hello": hex::encode(DatagramRequest::Hello { tag }.encode()),
-        "hello_reply": hex::encode(DatagramReply::Hello { tag, cookie, list_version: 300 }.encode()),
+        "hello": hex::encode(DatagramRequest::Hello { tag, nonce: [1; 16], wait_limit_ms: Some(500) }.encode()),
+        "hello_reply": hex::encode(DatagramReply::Hello { tag, status }.encode()),
+        "wait_reply": hex::encode(DatagramReply::Wait { tag, ticket: status.ticket }.encode()),
         "request": hex::encode(DatagramRequest::Attest { tag, cookie, request }.encode()),
         "monitor_request": hex::encode(DatagramRequest::Attestation { tag, nonce: batch.root() }.encode()),
         "body": hex::encode(encode(&batch.build_attestation_reply(3, [(0, &signed)]))),

@@ -90,8 +90,8 @@ impl Exchange {
         let now = state.clock().run_time();
         let reply = if let Input::Datagram(bytes) = input { DatagramReply::decode(bytes) } else { None };
         match (&mut self.stage, input, reply) {
-            (Stage::Greeting, _, Some(DatagramReply::Hello { cookie, .. })) => {
-                self.stage = Stage::Greeted(cookie);
+            (Stage::Greeting, _, Some(DatagramReply::Hello { status, .. })) => {
+                self.stage = Stage::Greeted(status.ticket.cookie);
                 return Some(now - self.started_at);
             }
             (Stage::Streaming(..), Input::Connected(_), _) => {
@@ -154,7 +154,11 @@ impl Exchanges {
             return self.send_on_stream(state, endpoint, &request, Allowance::SingleRequests);
         }
         let exchange = self.add_exchange(state, endpoint, carrier);
-        exchange.send_datagram(state, &DatagramRequest::Hello { tag: exchange.tag }, Stage::Greeting);
+        exchange.send_datagram(
+            state,
+            &DatagramRequest::Hello { tag: exchange.tag, nonce: [0; 16], wait_limit_ms: None },
+            Stage::Greeting,
+        );
     }
 
     /// Sends `complaint` to the monitor at `endpoint`, by datagram if those have been answered.

@@ -44,9 +44,14 @@ fn verify_attestations(
 
 async fn fetch_attestations(relay: &Fixture, monitors: &[&PeerAddress]) -> Vec<usize> {
     let (client, request) = (Client::connect(relay).await, create_request(monitors));
-    client.socket.send(&DatagramRequest::Hello { tag: TAG }.encode()).await.unwrap();
+    client
+        .socket
+        .send(&DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None }.encode())
+        .await
+        .unwrap();
     let reply = DatagramReply::decode(&client.receive_datagram().await);
-    let Some(DatagramReply::Hello { cookie, .. }) = reply else { panic!("{reply:?}") };
+    let Some(DatagramReply::Hello { status, .. }) = reply else { panic!("{reply:?}") };
+    let cookie = status.ticket.cookie;
     let body =
         client.request_body(DatagramRequest::Attest { tag: TAG, cookie, request: request.clone() }).await;
     verify_attestations(relay, monitors, &request, &decode(&body.unwrap()).unwrap())

@@ -1,4 +1,4 @@
-//! The flags with which clients report losses to a node, and the mark with which a node reports an overload to clients.
+//! The flags of a request, and the mark with which a node reports that it is busy.
 //!
 //! Neither is authenticated. A node of an earlier release reads the flags as padding.
 
@@ -7,6 +7,7 @@ use super::{CLAIM_REPLY, DatagramRequest, KNOWN_TIPS_REPLY, MAXIMUM_DATAGRAM_SIZ
 const ACCEPTS_MARK_BIT: u8 = 0x01;
 /// The bit of [`RequestFlags::follows_loss`].
 pub const LOSS_BIT: u8 = 0x02;
+const ACCEPTS_WAIT_BIT: u8 = 0x04;
 /// A bit in the type byte of a claim reply.
 const OVERLOAD_MARK_BIT: u8 = 0x08;
 
@@ -17,24 +18,36 @@ pub struct RequestFlags {
     pub accepts_overload_mark: bool,
     /// Whether the sync's previous datagram to the same machine counts as lost.
     pub follows_loss: bool,
+    /// Whether a request with a cookie may get a [`DatagramReply::Wait`](super::DatagramReply::Wait).
+    pub accepts_wait: bool,
 }
 
 impl RequestFlags {
     pub(super) fn from_padding(padding: &[u8]) -> Self {
         let byte = padding.last().copied().unwrap_or(0);
-        Self { accepts_overload_mark: byte & ACCEPTS_MARK_BIT != 0, follows_loss: byte & LOSS_BIT != 0 }
+        Self {
+            accepts_overload_mark: byte & ACCEPTS_MARK_BIT != 0,
+            follows_loss: byte & LOSS_BIT != 0,
+            accepts_wait: byte & ACCEPTS_WAIT_BIT != 0,
+        }
+    }
+
+    fn to_byte(self) -> u8 {
+        (ACCEPTS_MARK_BIT * u8::from(self.accepts_overload_mark))
+            | (LOSS_BIT * u8::from(self.follows_loss))
+            | (ACCEPTS_WAIT_BIT * u8::from(self.accepts_wait))
     }
 }
 
 impl DatagramRequest {
-    /// Like [`Self::encode`]. In a claim request, `flags` replace a byte of padding. A full datagram omits them.
+    /// Like [`Self::encode`]. In a claim request or a hello, `flags` replace a byte of padding. A full datagram omits them.
     pub fn encode_with_flags(&self, flags: RequestFlags) -> Vec<u8> {
-        let (mut datagram, loss_bit) = (self.encode(), LOSS_BIT * u8::from(flags.follows_loss));
-        if matches!(self, Self::Claim { .. }) {
+        let (mut datagram, byte) = (self.encode(), flags.to_byte());
+        if matches!(self, Self::Claim { .. } | Self::Hello { .. }) {
             datagram.pop();
-            datagram.push(loss_bit | (ACCEPTS_MARK_BIT * u8::from(flags.accepts_overload_mark)));
-        } else if flags.follows_loss && datagram.len() < MAXIMUM_DATAGRAM_SIZE {
-            datagram.push(loss_bit);
+            datagram.push(byte);
+        } else if byte & !ACCEPTS_MARK_BIT != 0 && datagram.len() < MAXIMUM_DATAGRAM_SIZE {
+            datagram.push(byte & !ACCEPTS_MARK_BIT);
         }
         datagram
     }
