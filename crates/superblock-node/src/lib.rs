@@ -16,6 +16,8 @@ mod events;
 mod handle;
 pub mod http;
 mod lost_peers;
+#[cfg(test)]
+mod memory_network;
 mod metrics;
 mod miner;
 mod monitor;

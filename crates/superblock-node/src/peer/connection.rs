@@ -16,6 +16,7 @@ use superblock_chain::BlockReference;
 use superblock_net::transport::ByteCounter;
 use superblock_wire::{PeerAddress, PublicKey, encode};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
     time::{Instant, sleep, sleep_until},
 };
@@ -191,7 +192,7 @@ impl ConnectionDriver {
     /// Runs the connection until it fails. `respond` answers the peer's requests, one at a time.
     pub async fn run<F: Future<Output = PeerResponse>>(
         mut self,
-        link: Link,
+        link: Link<impl AsyncRead + AsyncWrite>,
         feeds: LocalFeeds,
         timeout: Duration,
         respond: impl Fn(PeerRequest) -> F,
@@ -231,7 +232,7 @@ impl ConnectionDriver {
 impl Exchange<'_> {
     async fn read_messages(
         &self,
-        mut reader: LinkReader,
+        mut reader: LinkReader<impl AsyncRead>,
         received_requests: mpsc::Sender<PeerRequest>,
     ) -> Result<Infallible, PeerError> {
         let (mut window_start, mut message_count) = (Instant::now(), 0);
@@ -284,7 +285,7 @@ impl Exchange<'_> {
 
     async fn write_messages(
         &self,
-        mut writer: LinkWriter,
+        mut writer: LinkWriter<impl AsyncWrite>,
         mut feeds: LocalFeeds,
         requests: &mut mpsc::UnboundedReceiver<PendingRequest>,
         mut responses: mpsc::Receiver<PeerResponse>,

@@ -12,7 +12,10 @@ use superblock_net::{
     transport::{self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError},
 };
 use superblock_wire::{PeerAddress, PublicKey, Request, decode, encode};
-use tokio::net::TcpStream;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
 
 use super::{
     PeerError, Violation,
@@ -26,25 +29,25 @@ const MAXIMUM_HELLO_BYTES: usize = FRAGMENT_LENGTH - 1;
 const RESPONSE_TAG: u8 = 4;
 
 /// Both directions of a peer connection.
-pub struct Link {
+pub struct Link<S = TcpStream> {
     /// The receiving half.
-    pub reader: LinkReader,
+    pub reader: LinkReader<S>,
     /// The sending half.
-    pub writer: LinkWriter,
+    pub writer: LinkWriter<S>,
 }
 
 /// The receiving half of a [`Link`].
-pub struct LinkReader {
-    reader: MessageReader,
+pub struct LinkReader<S = TcpStream> {
+    reader: MessageReader<S>,
     /// The message that the next read returns.
     unread_message: Option<Box<Message>>,
 }
 
 /// The sending half of a [`Link`].
-pub struct LinkWriter(MessageWriter);
+pub struct LinkWriter<S = TcpStream>(MessageWriter<S>);
 
-impl From<Connection> for Link {
-    fn from(connection: Connection) -> Self {
+impl<S> From<Connection<S>> for Link<S> {
+    fn from(connection: Connection<S>) -> Self {
         Self {
             reader: LinkReader { reader: connection.reader, unread_message: None },
             writer: LinkWriter(connection.writer),
@@ -143,7 +146,7 @@ pub(super) async fn resolve_targets(
     Ok(targets)
 }
 
-impl LinkReader {
+impl<S: AsyncRead> LinkReader<S> {
     /// Returns the next message. After a cancelled call the link must be dropped.
     pub async fn read_message(&mut self) -> Result<Message, PeerError> {
         self.read_fragments(MAXIMUM_MESSAGE_BYTES, |_| {}).await
@@ -194,7 +197,7 @@ impl MessageBuffer {
     }
 }
 
-impl LinkWriter {
+impl<S: AsyncWrite> LinkWriter<S> {
     /// Sends one message. After a cancelled call the link must be dropped.
     pub async fn write_message(&mut self, message: &Message) -> Result<(), PeerError> {
         Ok(self.0.write_messages(&split_fragments(&encode(message))).await?)
