@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     requests::{Allowance, Carrier, ConnectionId, DatagramForm, Input, RequestTable, TrafficBudget},
-    sync::{Candidate, ConnectionFailure},
+    sync::{Candidate, ConnectionFailure, DRAIN_TIMEOUT_COUNT},
 };
 
 /// A round is late after this fraction of its timeout, or after two round trips.
@@ -264,7 +264,10 @@ impl Exchanges {
         let attempts =
             self.protocol.attempts.extract_if(.., |id, attempt| is_cancelled(*id, attempt.endpoint.peer));
         for (id, _) in attempts.collect::<Vec<_>>() {
-            self.table.cancel(&mut self.protocol, id);
+            match self.table.entries().get(&id).is_some_and(|entry| entry.has_connection()) {
+                true => _ = self.protocol.draining_requests.insert(id, 0),
+                false => self.table.cancel(&mut self.protocol, id),
+            }
         }
     }
 
@@ -307,7 +310,9 @@ impl Exchanges {
 
     pub(super) fn handle_input(&mut self, now: Duration, input: &Input<'_>) -> Option<Answer> {
         // An idle connection that a node closes belongs to no round.
-        let is_in_round = |connection| self.table.find_request(connection).is_some();
+        let is_in_round = |connection| {
+            self.table.find_request(connection).is_some_and(|id| self.protocol.attempts.contains_key(&id))
+        };
         let (connected, failed) = match *input {
             Input::Connected(connection) if is_in_round(connection) => (Some(connection.endpoint.peer), None),
             Input::Disconnect { connection, failure, .. } if is_in_round(connection) => (
@@ -320,6 +325,13 @@ impl Exchanges {
             _ => (None, None),
         };
         self.table.handle_input(&mut self.protocol, now, input);
+        let drained = self.protocol.draining_requests.extract_if(.., |_, timeout_count| {
+            *timeout_count += u8::from(*input == Input::Timeout);
+            *timeout_count == DRAIN_TIMEOUT_COUNT
+        });
+        for (id, _) in drained.collect::<Vec<_>>() {
+            self.table.cancel(&mut self.protocol, id);
+        }
         if let Input::ReplicaCount { peer, count } = *input {
             self.candidates[peer].replica_count = count;
         }
@@ -427,14 +439,18 @@ impl Exchanges {
     }
 
     pub(super) fn get_wake_time(&self) -> Duration {
-        self.protocol.timeouts.clock().wake_time().min(self.limits.deadline)
+        match self.protocol.draining_requests.is_empty() {
+            true => self.get_clock().wake_time().min(self.limits.deadline),
+            false => self.get_clock().elapsed(),
+        }
     }
 
     pub(super) fn get_outcome(&self) -> Option<Result<usize, Suspended>> {
         if self.protocol.timeouts.clock().is_suspended() {
             return Some(Err(Suspended));
         }
-        self.protocol.attempts.is_empty().then(|| Ok(self.table.round_trip_count()))
+        (self.protocol.attempts.is_empty() && self.protocol.draining_requests.is_empty())
+            .then(|| Ok(self.table.round_trip_count()))
     }
 
     pub(super) fn get_read_limit(&self, connection: ConnectionId) -> usize {

@@ -66,6 +66,9 @@ pub(super) struct RoundProtocol {
     /// By peer.
     pub(super) rounds: BTreeMap<usize, Round>,
     pub(super) attempts: BTreeMap<RequestId, Attempt>,
+    /// The requests that the handler has ended, each with the timeouts since then. Their connections stay open for a
+    /// whole read pass, because a claim that has arrived must stand.
+    pub(super) draining_requests: BTreeMap<RequestId, u8>,
     /// The nonce of each attempt by datagram, and the last answer to one with its nonce.
     pub(super) nonces: BTreeMap<RequestId, Nonce>,
     pub(super) signed_claim: Option<(SignedClaim, Nonce)>,
@@ -128,7 +131,9 @@ impl Protocol for RoundProtocol {
     }
 
     fn get_read_limit(&self, id: RequestId) -> usize {
-        let Some(Attempt { endpoint, stage }) = self.attempts.get(&id) else { return 0 };
+        let Some(Attempt { endpoint, stage }) = self.attempts.get(&id) else {
+            return if self.draining_requests.contains_key(&id) { SHORT_READ_LIMIT } else { 0 };
+        };
         match (stage, self.rounds[&endpoint.peer].requests.front()) {
             (Stage::Ready(_), _) => 0,
             (Stage::AwaitingKnownTips | Stage::AwaitingClaim, _)
@@ -143,7 +148,7 @@ impl Protocol for RoundProtocol {
     }
 
     fn accept_message(&mut self, id: RequestId, message: &[u8]) {
-        let attempt = self.attempts.get_mut(&id).expect("each entry has an attempt");
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let round = self.rounds.get_mut(&attempt.endpoint.peer).expect("each attempt has a round");
         let reply = match (attempt.stage, decode(message)) {
             (Stage::AwaitingKnownTips, Ok(Response::Details { .. })) => {

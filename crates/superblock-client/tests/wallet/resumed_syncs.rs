@@ -2,7 +2,10 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -10,7 +13,7 @@ use superblock_chain::MemoryChain;
 use superblock_client::{
     Carrier, Client, ClientOptions, Hash, PaymentStatus, Phase, Progress, SendStatus, SyncReport,
 };
-use superblock_wire::Request;
+use superblock_wire::{Request, Response};
 use tokio::time::sleep;
 
 use crate::{hostile_peers::split_network, payment::set_inclusion_reaction, support::*};
@@ -132,6 +135,28 @@ async fn message_that_is_queued_when_the_queries_reach_their_deadline_stands() {
         network.clock.suspend_for(2);
     });
     assert_eq!(report.unwrap().sync.result.map_err(|reason| reason.get_code()), Err("deadline"));
+}
+
+/// The first peer that is asked denies the payment. The proofs of the others arrive together with the claim of `peers[0]`.
+#[tokio::test(start_paused = true)]
+async fn claim_that_is_queued_when_other_peers_complete_a_query_stands() {
+    let id = build_transaction("main", TIP_HEIGHT).compute_id();
+    for _ in 0..24 {
+        let (network, has_denied) = (TestNetwork::new(8), Arc::new(AtomicBool::new(false)));
+        for peer in &network.peers[1..] {
+            let has_denied = has_denied.clone();
+            set_inclusion_reaction(peer, move || match has_denied.swap(true, Ordering::Relaxed) {
+                false => Reaction::Replace(Response::Inclusion(None).into()),
+                true => Reaction::AnswerAfter(QUERY_DELAY / 2),
+            });
+        }
+        // Its connect and its handshake take as long as those proofs.
+        *network.peers[0].round_trip.lock().unwrap() = QUERY_DELAY / 4;
+        let client =
+            open_with_later_claims(&network, [build_branch("fork", TIP_HEIGHT - 50, TIP_HEIGHT + 200)]);
+        let report = client.confirm_many(&[id], TIMEOUT).await.unwrap();
+        assert_eq!(report.sync.result.unwrap().tip.height, TIP_HEIGHT + 200);
+    }
 }
 
 /// The sync draws one of two peers. If that is the lagging one, only the resend resolves the other one's name.
