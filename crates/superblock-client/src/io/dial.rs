@@ -64,7 +64,7 @@ async fn connect_to_peer(
     }
 }
 
-pub(super) fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
+fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     // Closing sends one reset: it stops a flooding peer at once and leaves no TIME_WAIT entry.
     socket.set_zero_linger()?;

@@ -10,7 +10,6 @@ mod dial;
 mod directory;
 mod firewall;
 mod portal_probe;
-mod priority_connect;
 mod proxy;
 mod read_pass;
 mod routes;
@@ -328,7 +327,6 @@ impl Session {
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
                 let greeting = GreetingFlag::default();
                 let stream = dial::open_stream(&self.environment, target, proxy_password, greeting.clone());
-                let stream = self.open_priority_stream(connection.endpoint).unwrap_or(stream);
                 let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
                 self.connections.push((
                     connection,

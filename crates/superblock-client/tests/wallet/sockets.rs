@@ -284,23 +284,6 @@ async fn peer_sends_no_segment_above_the_smallest_path() {
     assert!(socket2::SockRef::from(&accepted).tcp_mss().unwrap() <= 1280 - 60);
 }
 
-#[cfg(target_os = "linux")]
-#[tokio::test]
-async fn connect_to_a_peer_without_udp_has_the_priority_mark() {
-    let mut network = TestNetwork::new(1);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let peer = &mut network.network_file.peers[0];
-    (peer.port, peer.signing_key) = (listener.local_addr().unwrap().port(), None);
-    let read_mss = async || socket2::SockRef::from(&listener.accept().await.unwrap().0).tcp_mss().unwrap();
-    let _stream = dial_tcp(&Environment::default(), peer).await.unwrap();
-    let unmarked_mss = read_mss().await;
-    let client = network.open_with_options(build_socket_options(&network, None).0);
-    tokio::select! {
-        mss = read_mss() => assert_eq!(unmarked_mss - mss, 1220 - superblock_net::dial::PRIORITY_SEGMENT_BYTES),
-        report = client.sync(TIMEOUT) => panic!("the sync made no connect: {report:?}"),
-    }
-}
-
 /// Seven peers serve a lighter fork, and the proxy answers each CONNECT to the honest one at `host` with `reply_code`.
 async fn sync_behind_failing_proxy(host: &str, reply_code: u8, timeout: Duration) -> SyncReport {
     let mut network = TestNetwork::new(8);
