@@ -149,6 +149,9 @@ impl Display for SyncResultText<'_> {
             let count = format_count(report.excluded_peers.len() as u64, "peer");
             writeln!(formatter, "  attested by most monitors, whose marks excluded {count}")?;
         }
+        if !report.queued_duration.is_zero() {
+            writeln!(formatter, "  waited {:.1} s for admission", report.queued_duration.as_secs_f64())?;
+        }
         report.sends.iter().try_for_each(|send| writeln!(formatter, "{}", describe_send(send)))?;
         writeln!(
             formatter,

@@ -64,7 +64,7 @@ pub struct Undecided {
     message: String,
     /// Whether a later attempt can help. If not, check the clock first.
     can_retry: bool,
-    /// If so, the randomized time to wait before that attempt.
+    /// If so, the time to wait before that attempt. After `overloaded`, this client is admitted at that time.
     #[uniffi(default = None)]
     retry_after_ms: Option<u64>,
     /// The peers whose unserved claims caused `silent_higher_claim`, each as `key@host:port`.
@@ -141,6 +141,9 @@ pub struct SyncResult {
     /// The keys of the peers that the monitors' marks left out of the draw.
     #[uniffi(default = [])]
     excluded_peers: Vec<String>,
+    /// The part of `elapsed_ms` spent waiting for admission by loaded nodes.
+    #[uniffi(default = 0.0)]
+    queued_ms: f64,
 }
 
 impl SyncResult {
@@ -188,6 +191,7 @@ impl From<SyncReport> for SyncResult {
             header_count: report.header_count as u64,
             byte_count: report.byte_count,
             elapsed_ms: convert_duration(report.elapsed),
+            queued_ms: convert_duration(report.queued_duration),
             peers: convert_all(report.peers),
             carrier: report.carrier.as_ref().map(get_code),
             list_version: report.list_version,
@@ -223,16 +227,21 @@ pub struct SyncProgress {
     /// The likely cause, while no peer has answered for 5 s.
     #[uniffi(default = None)]
     network_failure: Option<NetworkFailure>,
+    /// Set when loaded nodes have told the call to wait for so long.
+    #[uniffi(default = None)]
+    expected_wait_ms: Option<u64>,
 }
 
 impl From<Progress> for SyncProgress {
     fn from(progress: Progress) -> Self {
-        let Progress { phase, answered_peer_count, received_byte_count, network_failure } = progress;
+        let Progress { phase, answered_peer_count, received_byte_count, network_failure, expected_wait } =
+            progress;
         Self {
             phase,
             answered_peer_count: answered_peer_count as u64,
             received_byte_count,
             network_failure: network_failure.map(Into::into),
+            expected_wait_ms: expected_wait.map(convert_delay),
         }
     }
 }

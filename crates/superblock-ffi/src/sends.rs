@@ -79,7 +79,7 @@ pub struct SendResult {
     elapsed_ms: f64,
     /// The transaction's status after this attempt and all stored ones.
     pub(crate) status: SendStatus,
-    /// If no peer accepted it and it is not withdrawn, the randomized time to wait before the next call.
+    /// If no peer accepted it and it is not withdrawn, the time to wait before the next call.
     #[uniffi(default = None)]
     retry_after_ms: Option<u64>,
     /// Set, with the cause, if the state file was corrupt and has been replaced.
@@ -92,6 +92,12 @@ pub struct SendResult {
     /// Whether it is withdrawn. It is then not stored, and is not transmitted until `resume_send`.
     #[uniffi(default = false)]
     is_withdrawn: bool,
+    /// `overloaded` if no peer accepted it because the nodes admit the call only after its timeout.
+    #[uniffi(default = None)]
+    reason: Option<String>,
+    /// The part of `elapsed_ms` spent waiting for admission by loaded nodes.
+    #[uniffi(default = 0.0)]
+    queued_ms: f64,
 }
 
 impl From<SendReport> for SendResult {
@@ -114,6 +120,8 @@ impl From<SendReport> for SendResult {
             state_recovery: report.state_recovery,
             save_error: report.save_error,
             is_withdrawn: report.is_withdrawn,
+            reason: report.reason.map(|reason| reason.get_code().to_owned()),
+            queued_ms: convert_duration(report.queued_duration),
         }
     }
 }

@@ -50,6 +50,8 @@ pub enum UndecidedReason {
     Deadline,
     #[error("the process was suspended during the sync, so the peers' claims expired")]
     Suspended,
+    #[error("the nodes are overloaded, and admit this call only after its timeout")]
+    Overloaded,
     #[deprecated(note = "no sync returns it since 0.4.0")]
     #[error("peers delayed the decision")]
     Delayed,
@@ -85,6 +87,7 @@ impl UndecidedReason {
             #[expect(deprecated, reason = "programs of 0.3.0 match it")]
             Self::Delayed => "delayed",
             Self::Suspended => "suspended",
+            Self::Overloaded => "overloaded",
         }
     }
 

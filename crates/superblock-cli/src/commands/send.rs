@@ -88,6 +88,13 @@ fn describe_report(report: &SendReport) -> String {
         report.state_recovery.iter().chain(&report.save_error).map(|cause| format!("Warning: {cause}.")),
     );
     lines.extend(report.network_failure.map(|failure| format!("Cause: {failure}.")));
+    lines.extend(
+        report
+            .reason
+            .as_ref()
+            .zip(report.retry_after)
+            .map(|(reason, delay)| format!("Cause: {reason}. Retry after {:.1} s.", delay.as_secs_f64())),
+    );
     lines.extend(report.refusals.iter().map(|refusal| {
         format!("{}:{} refused it: {}.", refusal.peer.host, refusal.peer.port, refusal.reason)
     }));

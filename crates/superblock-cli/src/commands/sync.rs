@@ -88,6 +88,12 @@ impl ClientArguments {
                 ..SyncOptions::default()
             },
             on_progress: Some(Arc::new(|progress| {
+                if let Some(wait) = progress.expected_wait.filter(|wait| wait.as_secs() > 0) {
+                    tracing::warn!(
+                        expected_wait_ms = wait.as_millis() as u64,
+                        "the nodes are busy; waiting for admission"
+                    );
+                }
                 if let Some(failure) = progress.network_failure {
                     tracing::warn!(
                         network_failure = failure.get_code(),

@@ -253,6 +253,11 @@ impl SyncMachine {
         &self.newer_sources
     }
 
+    /// Returns the remaining time until its admission, while the sync waits for that.
+    pub fn get_expected_wait(&self) -> Option<Duration> {
+        None
+    }
+
     /// Returns the number of peers that the sync has drawn so far.
     pub fn count_drawn_peers(&self) -> usize {
         self.state.evidence().list_drawn_peers().count()

@@ -110,6 +110,8 @@ pub struct SyncOutcome {
     pub header_count: usize,
     /// The length of the longest sequence of dependent round trips, TCP's connect included.
     pub round_trip_count: usize,
+    /// The time spent waiting for admission.
+    pub queued_duration: Duration,
     /// Whether any claim came in a datagram.
     pub has_datagram_answer: bool,
     /// After a refusal that a later sync can overcome, the randomized time to wait before that sync.
@@ -138,6 +140,7 @@ pub(super) fn build_outcome(
         result,
         header_count: state.evidence().count_headers(),
         round_trip_count: state.table.round_trip_count(),
+        queued_duration: Duration::ZERO,
         has_datagram_answer: state.has_datagram_answer(),
     }
 }

@@ -55,12 +55,7 @@ impl Client {
     ) -> Result<Attempt, ClientError> {
         let clock = &*self.options.environment.clock;
         let start = clock.get_elapsed_time();
-        let mut progress = Progress {
-            phase: Phase::Connecting,
-            answered_peer_count: 0,
-            received_byte_count: 0,
-            network_failure: None,
-        };
+        let mut progress = Progress::default();
         self.report_progress(progress);
         state_cache.load_state(self.state_file.as_deref())?;
         let mut state = state_cache.state.clone();

@@ -264,8 +264,10 @@ impl Client {
         let (mut restart_count, mut list_restart_count, mut claim_restart_count, mut byte_count) =
             (0, 0, 0, 0);
         let mut evidence = CallEvidence::new(call.announcement);
-        let mut next_continuation = None;
+        let (mut next_continuation, mut queued_duration) = (None, Duration::ZERO);
         loop {
+            // A continued sync reports its whole wait again.
+            let is_new_sync = next_continuation.is_none();
             let run_attempt = async |interruption| {
                 self.run_attempt(
                     &mut state_cache,
@@ -280,6 +282,7 @@ impl Client {
             let Attempt { mut report, search_results, proof, has_new_list, has_network_change, continuation } =
                 run_interruptible(self.network_change.notified(), run_attempt).await?;
             byte_count += report.byte_count;
+            queued_duration += report.queued_duration * u32::from(is_new_sync);
             if has_network_change {
                 continue;
             }
@@ -308,7 +311,7 @@ impl Client {
             state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
             state_cache.known_sends.record_report(self, &report.sends);
             report.state_recovery = report.state_recovery.or(state_cache.state_recovery.take());
-            report.byte_count = byte_count;
+            (report.byte_count, report.queued_duration) = (byte_count, queued_duration);
             report.elapsed = self.get_time().saturating_sub(start);
             return Ok((report, search_results));
         }

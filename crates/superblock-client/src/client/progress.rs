@@ -64,6 +64,12 @@ impl StateMachine for ProgressMachine<'_> {
             self.answers.send_replace(answers);
             self.monitor.record_answer();
         }
+        let expected_wait = self.machine.get_expected_wait();
+        let previous_wait = std::mem::replace(&mut self.progress.expected_wait, expected_wait);
+        // The remaining time of one wait only falls.
+        if expected_wait > previous_wait || expected_wait.is_some() != previous_wait.is_some() {
+            self.client.report_progress(*self.progress);
+        }
         if self.progress.answered_peer_count == 0 {
             let failure = self.monitor.diagnose_early(now);
             // Waiting cannot help until the user signs in. Mere silence can be overload, which ends.

@@ -105,7 +105,8 @@ impl PeerSummary {
 pub struct SyncReport {
     /// The verified tip, or why the client cannot decide.
     pub result: Result<VerifiedTip, UndecidedReason>,
-    /// After a refusal that a later call can overcome, the randomized time to wait before that call.
+    /// After a refusal that a later call can overcome, the time to wait before that call. It is random, except after
+    /// [`UndecidedReason::Overloaded`]: this client is then admitted at that time.
     pub retry_after: Option<Duration>,
     /// The stored sends that this call checked: those that were not stable, or that a reorg reached. It also has
     /// each stable one that this client has not returned, unless a result had shown it before the client opened.
@@ -136,6 +137,8 @@ pub struct SyncReport {
     pub byte_count: u64,
     /// The longest sequence of dependent round trips, TCP's connect included.
     pub round_trip_count: usize,
+    /// The part of `elapsed` spent waiting for admission by loaded nodes.
+    pub queued_duration: Duration,
     /// The duration of the call.
     pub elapsed: Duration,
 }
@@ -158,6 +161,7 @@ impl SyncReport {
             header_count: 0,
             byte_count: 0,
             round_trip_count: 0,
+            queued_duration: Duration::ZERO,
             elapsed: Duration::ZERO,
         }
     }
@@ -168,6 +172,7 @@ impl SyncReport {
         let excluded = outcome.excluded_peers.iter().map(|peer| Endpoint { peer: *peer, replica: 0 });
         self.excluded_peers = excluded.map(|endpoint| session.get_address(endpoint).key).collect();
         self.excluded_peers.sort_unstable();
+        self.queued_duration = outcome.queued_duration;
         self.header_count = outcome.header_count;
         self.round_trip_count = outcome.round_trip_count;
         self.peers = outcome.peers.iter().map(|peer| PeerSummary::new(peer, session)).collect();
@@ -249,6 +254,7 @@ struct SyncJson<'a> {
     header_count: usize,
     byte_count: u64,
     round_trip_count: usize,
+    queued_ms: f64,
     elapsed_ms: f64,
     asked_peer_count: usize,
     answered_peer_count: usize,
@@ -281,6 +287,7 @@ impl Serialize for SyncReport {
             header_count: self.header_count,
             byte_count: self.byte_count,
             round_trip_count: self.round_trip_count,
+            queued_ms: self.queued_duration.as_micros() as f64 / 1000.0,
             elapsed_ms: self.elapsed.as_micros() as f64 / 1000.0,
             asked_peer_count: self.peers.len(),
             answered_peer_count: self.count_answered_peers(),
@@ -296,7 +303,7 @@ impl Serialize for SyncReport {
 }
 
 /// A step of a running sync. It never carries a tip, because none is verified yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     /// The current phase. A restart begins again at [`Phase::Connecting`].
     pub phase: Phase,
@@ -306,12 +313,15 @@ pub struct Progress {
     pub received_byte_count: u64,
     /// The likely cause if no peer has answered for 5 s. A portal is named sooner, and only it ends the call.
     pub network_failure: Option<NetworkFailure>,
+    /// Set when loaded nodes have told the call to wait for so long. It sends nothing meanwhile.
+    pub expected_wait: Option<Duration>,
 }
 
 /// The phases of a sync, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Phase {
     /// No peer has answered yet.
+    #[default]
     Connecting,
     /// Replies are being downloaded and verified.
     Verifying,

@@ -6,7 +6,7 @@ use serde::{Serialize, Serializer};
 use superblock_chain::Hash;
 use superblock_wire::{PeerAddress, SendRefusal};
 
-use crate::{NetworkFailure, SendStatus};
+use crate::{NetworkFailure, SendStatus, UndecidedReason};
 
 /// One peer's refusal of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +30,9 @@ pub struct SendReport {
     pub status: SendStatus,
     /// Whether it is withdrawn. It is then not stored, and is not transmitted until `resume_send`.
     pub is_withdrawn: bool,
-    /// If no peer accepted it and it is not withdrawn, the randomized time to wait before the next call.
+    /// [`UndecidedReason::Overloaded`] if no peer accepted it because the nodes admit the call only after its timeout.
+    pub reason: Option<UndecidedReason>,
+    /// If no peer accepted it and it is not withdrawn, the time to wait before the next call.
     pub retry_after: Option<Duration>,
     /// Set, with the cause, if the state file was corrupt and has been replaced.
     pub state_recovery: Option<String>,
@@ -47,6 +49,8 @@ pub struct SendReport {
     pub network_failure: Option<NetworkFailure>,
     /// The bytes sent to and received from all peers, handshakes included.
     pub byte_count: u64,
+    /// The part of `elapsed` spent waiting for admission by loaded nodes.
+    pub queued_duration: Duration,
     /// The duration of the call.
     pub elapsed: Duration,
 }
@@ -58,6 +62,7 @@ impl SendReport {
             id,
             status: SendStatus::Unknown,
             is_withdrawn: false,
+            reason: None,
             retry_after: None,
             state_recovery: None,
             save_error: None,
@@ -66,6 +71,7 @@ impl SendReport {
             refusals: Vec::new(),
             network_failure: None,
             byte_count: 0,
+            queued_duration: Duration::ZERO,
             elapsed: Duration::ZERO,
         }
     }
@@ -83,6 +89,7 @@ struct SendJson<'a> {
     status: &'static str,
     payment_status: SendStatus,
     is_withdrawn: bool,
+    reason: Option<&'static str>,
     retry_after_ms: Option<u64>,
     state_recovery: &'a Option<String>,
     save_error: &'a Option<String>,
@@ -92,6 +99,7 @@ struct SendJson<'a> {
     refusals: Vec<RefusalJson<'a>>,
     network_failure: Option<&'static str>,
     byte_count: u64,
+    queued_ms: f64,
     elapsed_ms: f64,
 }
 
@@ -110,6 +118,7 @@ impl Serialize for SendReport {
             },
             payment_status: self.status,
             is_withdrawn: self.is_withdrawn,
+            reason: self.reason.as_ref().map(UndecidedReason::get_code),
             retry_after_ms: self.retry_after.map(|delay| delay.as_millis() as u64),
             state_recovery: &self.state_recovery,
             save_error: &self.save_error,
@@ -119,6 +128,7 @@ impl Serialize for SendReport {
             refusals: refusals.collect(),
             network_failure: self.network_failure.as_ref().map(NetworkFailure::get_code),
             byte_count: self.byte_count,
+            queued_ms: self.queued_duration.as_micros() as f64 / 1000.0,
             elapsed_ms: self.elapsed.as_micros() as f64 / 1000.0,
         };
         json.serialize(serializer)
