@@ -249,8 +249,7 @@ impl MemoryNode {
         let (context, followed_peer, timeout) =
             (self.context.clone(), peer.clone(), self.config.peers.timeout);
         let announcement = Announcement::from_genesis(&self.config.network.consensus);
-        let feeds =
-            LocalFeeds { announcement: watch::channel(announcement).1, pool_sequence: watch::channel(0).1 };
+        let feeds = LocalFeeds { announcement: watch::channel(announcement).1, node: None };
         context.chain.handle.insert_peer(peer.clone());
         tokio::spawn(async move {
             let run_connection = async {

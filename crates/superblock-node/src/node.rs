@@ -15,7 +15,7 @@ use crate::{
     http,
     miner::run_miner,
     monitor::MarkFile,
-    peer::{PeerNetwork, announce_transactions, run_surveys},
+    peer::{PeerNetwork, relay_transactions, run_surveys},
     peer_list::exchange_lists,
     pool::PoolFile,
     readiness::run_watchdog,
@@ -128,7 +128,7 @@ impl Node {
         tasks.spawn(
             PeerNetwork::new(context.clone(), chain_events, &config, listen_address).run(inbox.inbound_peers),
         );
-        tasks.spawn(announce_transactions(handle.clone()));
+        tasks.spawn(relay_transactions(handle.clone()));
         tasks.spawn(run_surveys(handle.clone(), config.peers.source_ip));
         tasks.spawn(run_watchdog(chain.clone()));
         tasks.spawn(maintain_store(context, inbox.corrupt_heights));

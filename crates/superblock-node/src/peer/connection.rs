@@ -28,7 +28,9 @@ use super::{
         Announcement, GossipAddress, MAXIMUM_MESSAGE_BYTES, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest,
         PeerResponse,
     },
+    relay::{PoolFeed, RelayState},
 };
+use crate::NodeHandle;
 
 /// The number of keepalive messages per timeout.
 const KEEPALIVE_COUNT: u32 = 4;
@@ -49,7 +51,8 @@ fn is_fast_response(byte_count: u64, duration: Duration) -> bool {
 #[derive(Clone)]
 pub(crate) struct LocalFeeds {
     pub announcement: watch::Receiver<Announcement>,
-    pub pool_sequence: watch::Receiver<u64>,
+    /// The node whose pool is relayed, if any.
+    pub node: Option<NodeHandle>,
 }
 
 struct PendingRequest {
@@ -69,7 +72,7 @@ pub(crate) struct Peer {
     /// The unverified address in the `Hello` of the peer, if that has one.
     pub advertised_address: OnceLock<GossipAddress>,
     pub announcement: watch::Sender<Announcement>,
-    pub pool_sequence: watch::Sender<u64>,
+    pub relay: RelayState,
     /// The last validated header of the current attempt, once it has shown more work than the stored chain.
     pub proven_tip: Mutex<Option<BlockReference>>,
     /// The timestamp of the block at which the last attempt was deferred, or 0.
@@ -114,7 +117,7 @@ impl Peer {
             address,
             advertised_address: OnceLock::new(),
             announcement: watch::Sender::new(announcement),
-            pool_sequence: watch::Sender::new(0),
+            relay: RelayState::new(),
             proven_tip: Mutex::default(),
             deferred_timestamp: AtomicU64::new(0),
             is_leader: AtomicBool::new(false),
@@ -182,6 +185,7 @@ impl Peer {
 /// The state that a connection's reading and writing loops share.
 struct Exchange<'a> {
     peer: &'a Peer,
+    node: Option<NodeHandle>,
     timeout: Duration,
     sent_requests: Mutex<VecDeque<PendingRequest>>,
     last_message_time: Mutex<Instant>,
@@ -200,6 +204,7 @@ impl ConnectionDriver {
         self.peer.byte_counter.get_or_init(|| link.reader.get_byte_counter());
         let exchange = Exchange {
             peer: &self.peer,
+            node: feeds.node.clone(),
             timeout,
             sent_requests: Mutex::default(),
             last_message_time: Mutex::new(Instant::now()),
@@ -255,10 +260,11 @@ impl Exchange<'_> {
                 Message::Announcement(announcement) => {
                     drop(self.peer.announcement.send_replace(announcement))
                 }
-                Message::PoolSequence(sequence) => {
-                    self.peer
-                        .pool_sequence
-                        .send_if_modified(|old| std::mem::replace(old, sequence) != sequence);
+                Message::PoolSequence(sequence) => self.peer.relay.receive_sequence(sequence),
+                Message::PoolUpdate(update) => {
+                    if let Some(node) = &self.node {
+                        self.peer.relay.receive_update(node, update);
+                    }
                 }
                 Message::Request(request) => received_requests.try_send(request).map_err(|_| {
                     let limit = MAXIMUM_PENDING_REQUESTS;
@@ -290,7 +296,7 @@ impl Exchange<'_> {
         requests: &mut mpsc::UnboundedReceiver<PendingRequest>,
         mut responses: mpsc::Receiver<PeerResponse>,
     ) -> Result<Infallible, PeerError> {
-        feeds.pool_sequence.mark_changed();
+        let mut pool_feed = PoolFeed::new(self.node.as_ref(), self.peer, self.timeout / KEEPALIVE_COUNT);
         loop {
             let message = tokio::select! {
                 biased;
@@ -303,10 +309,7 @@ impl Exchange<'_> {
                     message
                 }
                 Some(response) = responses.recv() => Message::Response(response),
-                Ok(()) = feeds.pool_sequence.changed() => {
-                    Message::PoolSequence(*feeds.pool_sequence.borrow_and_update())
-                }
-                () = sleep(self.timeout / KEEPALIVE_COUNT) => Message::PoolSequence(*feeds.pool_sequence.borrow()),
+                message = pool_feed.wait_for_message() => message,
             };
             let bytes = encode(&message);
             drop(message);

@@ -320,8 +320,8 @@ impl PeerNetwork {
         addresses: Vec<GossipAddress>,
         connect: impl Future<Output = Result<(Link, SocketAddr), PeerError>> + Send + 'static,
     ) -> AbortHandle {
-        let pool_sequence = self.context.chain.handle.pool().subscribe();
-        let mut feeds = LocalFeeds { announcement: self.announcement.subscribe(), pool_sequence };
+        let node = Some(self.context.chain.handle.clone());
+        let mut feeds = LocalFeeds { announcement: self.announcement.subscribe(), node };
         let (advertised_address, start_time) = (self.advertised_address, Instant::now());
         let is_probe = matches!(&endpoint, Endpoint::Outbound(address) if self.selector.probed_address.as_ref() == Some(address));
         let inbound_limit = matches!(endpoint, Endpoint::Inbound(_)).then_some(self.config.inbound_limit);

@@ -11,6 +11,7 @@ use superblock_chain::{
 use superblock_wire::PublicKey;
 
 use super::Violation;
+pub use crate::pool::{RankClass, ShortId};
 
 /// The limit on the length of every list that has no other limit.
 pub const MAXIMUM_BATCH_LENGTH: usize = MAXIMUM_TRANSACTION_COUNT;
@@ -25,6 +26,10 @@ pub(crate) const MAXIMUM_PENDING_REQUESTS: usize = 16;
 /// The limit on an encoded message: one full payload and its length prefixes.
 pub const MAXIMUM_MESSAGE_BYTES: usize = MAXIMUM_PAYLOAD_BYTES + 16 * 1024;
 
+/// The first [`Message::PoolSequence`] of a node that accepts [`Message::PoolUpdate`]. It is below all real sequence numbers,
+/// so it has no effect on a node of 0.4.0.
+pub const POOL_UPDATE_MARKER: u64 = 1 << 47;
+
 /// One message in either direction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -32,12 +37,38 @@ pub enum Message {
     Hello(Hello),
     /// The sender's tip or status changed.
     Announcement(Announcement),
-    /// The newest sequence number of the sender's transaction pool. Also the keepalive message.
+    /// The newest sequence number of the sender's transaction pool, and the keepalive message, for a receiver that has
+    /// not sent [`POOL_UPDATE_MARKER`].
     PoolSequence(u64),
     /// Requires exactly one response.
     Request(PeerRequest),
     /// Answers the oldest unanswered request.
     Response(PeerResponse),
+    /// The next announced transactions of the sender's pool. Also the keepalive message.
+    PoolUpdate(PoolUpdate),
+}
+
+/// The transactions that a pool announces with a range of sequence numbers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolUpdate {
+    /// The sequence number before the range, with which [`PeerRequest::TransactionIds`] lists it.
+    pub after_sequence: u64,
+    /// The last sequence number of the range.
+    pub last_sequence: u64,
+    /// Whether the sender has selected this connection as a push link.
+    pub is_selected: bool,
+    /// Whether either end has. The receiver then requests unknown transactions without delay.
+    pub is_push_link: bool,
+    /// The pushed transactions.
+    pub transactions: Vec<(RankClass, Transaction)>,
+    /// The other transactions.
+    pub ids: Vec<(RankClass, ShortId)>,
+}
+
+impl PoolUpdate {
+    pub(super) fn count_entries(&self) -> usize {
+        self.transactions.len() + self.ids.len()
+    }
 }
 
 /// A node's introduction.
@@ -225,6 +256,10 @@ impl Message {
             }
             Self::Request(PeerRequest::Transactions(ids)) => {
                 check_length("transaction ids", ids.len(), MAXIMUM_BATCH_LENGTH)
+            }
+            Self::PoolUpdate(update) => {
+                check_length("announced transactions", update.count_entries(), MAXIMUM_BATCH_LENGTH)?;
+                Ok(update.transactions.iter().try_for_each(|(_, transaction)| transaction.check_size())?)
             }
             Self::Request(PeerRequest::TransactionIds(_)) | Self::PoolSequence(_) | Self::Response(_) => {
                 Ok(())

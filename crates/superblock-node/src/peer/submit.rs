@@ -48,8 +48,7 @@ async fn serve_chain(
     let hello = Hello { advertised_address: None, addresses: Vec::new(), announcement: announcement.clone() };
     let remote = link.exchange_hello(hello).await?.announcement;
     let (peer, driver) = Peer::new(0, socket_address, Some(address.clone()), remote, Duration::ZERO);
-    let feeds =
-        LocalFeeds { announcement: watch::channel(announcement).1, pool_sequence: watch::channel(0).1 };
+    let feeds = LocalFeeds { announcement: watch::channel(announcement).1, node: None };
     let respond =
         |request| async move { respond_from_chain(chain, &request).unwrap_or(PeerResponse::Unavailable) };
     let mut announcements = peer.announcement.subscribe();

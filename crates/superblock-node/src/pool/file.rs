@@ -34,7 +34,7 @@ impl PoolFile {
         let (transactions, excess): (Vec<_>, Vec<_>) = pool.change_state(|state| {
             state.is_closed = true;
             let entries = rank_entries(&state.queues, usize::MAX, state.epoch);
-            entries.iter().map(|(_, entry)| entry.transaction.clone()).partition(|transaction| {
+            entries.iter().map(|ranked| ranked.entry.transaction.clone()).partition(|transaction| {
                 byte_count += count_entry_bytes(transaction);
                 byte_count <= TOTAL_BYTE_LIMIT
             })

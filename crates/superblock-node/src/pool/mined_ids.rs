@@ -2,11 +2,13 @@
 //! of them yet, so they remain pending.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
 use superblock_chain::Hash;
+
+use super::ShortId;
 
 /// Exceeds the time between a wallet's choice of a tip and its last request, with the default timeout.
 const RETENTION: Duration = Duration::from_secs(60);
@@ -15,7 +17,7 @@ const CAPACITY: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct MinedIds {
-    ids: HashSet<Hash>,
+    ids: BTreeSet<Hash>,
     /// The same ids with their times of insertion, the oldest first.
     queue: VecDeque<(Instant, Hash)>,
 }
@@ -31,6 +33,10 @@ impl MinedIds {
     pub fn contains(&mut self, id: &Hash, now: Instant) -> bool {
         self.expire_ids(now);
         self.ids.contains(id)
+    }
+
+    pub fn contains_short_id(&self, id: ShortId) -> bool {
+        self.ids.range(id.to_range()).next().is_some()
     }
 
     fn expire_ids(&mut self, now: Instant) {

@@ -1,6 +1,7 @@
 //! The bounded pool of unconfirmed transactions. Its space, each block and the relay to peers are
 //! shared equally between sources. `journal/fair-pool.md` compares the alternatives.
 
+mod announcements;
 mod file;
 mod format;
 mod mined_ids;
@@ -9,15 +10,13 @@ mod queues;
 mod rank_class;
 mod ranking;
 mod reservation;
+mod short_id;
 mod source;
 #[cfg(test)]
 mod tests;
+mod update_timer;
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -25,17 +24,19 @@ use superblock_chain::{
     ChainView, Hash, ReadError, Transaction, ValidationError,
     payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
 };
-use tokio::sync::{Notify, watch};
 
-pub(crate) use self::{file::PoolFile, rank_class::RankClass, source::Origin};
 use self::{
-    mined_ids::MinedIds, overflow::OverflowFiles, queues::SourceQueues, ranking::rank_entries,
+    announcements::{ANNOUNCED_BLOCK_COUNT, Announcements},
+    mined_ids::MinedIds,
+    overflow::OverflowFiles,
+    queues::SourceQueues,
+    ranking::rank_entries,
     reservation::FileReservation,
+    update_timer::UpdateTimer,
 };
+pub(crate) use self::{file::PoolFile, source::Origin};
+pub use self::{rank_class::RankClass, short_id::ShortId};
 use crate::NodeMetrics;
-
-/// Peers hear only of the transactions of so many blocks, so a flood spreads no faster than it is mined.
-const ANNOUNCED_BLOCK_COUNT: usize = 2;
 
 /// A transaction was not queued.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -58,8 +59,7 @@ pub enum SubmitError {
 struct State {
     queues: SourceQueues,
     mined_ids: MinedIds,
-    /// The ids that peers can list, by sequence number.
-    announced_ids: BTreeMap<u64, Hash>,
+    announcements: Announcements,
     /// The secret seed of the ranking. Each tip change increments it.
     epoch: u64,
     overflow_transaction_count: usize,
@@ -74,8 +74,8 @@ pub(crate) struct TransactionPool {
     overflow_files: Mutex<Option<OverflowFiles>>,
     reservation: Mutex<Option<FileReservation>>,
     eviction_counter: Counter,
-    changes: Notify,
-    last_sequence: watch::Sender<u64>,
+    /// Expires when [`Self::update_announced_ids`] has work.
+    pub update_timer: UpdateTimer,
     transaction_gauge: Gauge,
     byte_gauge: Gauge,
     local_gauge: Gauge,
@@ -89,8 +89,7 @@ impl TransactionPool {
             overflow_files: Mutex::default(),
             reservation: Mutex::default(),
             eviction_counter: metrics.pool_eviction_count.clone(),
-            changes: Notify::new(),
-            last_sequence: watch::Sender::new(0),
+            update_timer: UpdateTimer::default(),
             transaction_gauge: metrics.pool_transaction_count.clone(),
             byte_gauge: metrics.pool_byte_count.clone(),
             local_gauge: metrics.pool_local_percent.clone(),
@@ -104,13 +103,19 @@ impl TransactionPool {
             tracing::debug!(%id, "evicted a transaction");
             self.eviction_counter.inc();
             state.unlogged_eviction_count += 1;
+            state.announcements.record_removal(&id);
+        }
+        for id in std::mem::take(&mut state.queues.offered_ids) {
+            state.announcements.record_offer(id);
         }
         self.transaction_gauge
             .set((state.queues.count_transactions() + state.overflow_transaction_count) as i64);
         self.byte_gauge.set(state.queues.count_shared_bytes() as i64);
         let local_byte_count = state.queues.count_group_bytes(source::Group::Local);
         self.local_gauge.set((100 * local_byte_count / source::LOCAL_BYTE_LIMIT) as i64);
-        self.changes.notify_one();
+        if state.announcements.needs_update() {
+            self.update_timer.schedule_update(tokio::time::Instant::now());
+        }
         output
     }
 
@@ -169,6 +174,19 @@ impl TransactionPool {
         self.change_state(|state| state.queues.add_offer(id, origin.into(), class))
     }
 
+    /// Acts as [`Self::add_offer`] for each of `offers`, and keeps in that list the transactions that are not pending.
+    pub fn add_short_offers(&self, offers: &mut Vec<(RankClass, ShortId)>, origin: Origin) {
+        self.change_state(|state| {
+            offers.retain(|&(class, short_id)| {
+                let Some(id) = state.queues.find_id(short_id) else {
+                    return !state.mined_ids.contains_short_id(short_id);
+                };
+                state.queues.add_offer(&id, origin.into(), class);
+                false
+            });
+        });
+    }
+
     /// Removes the transactions of the blocks above `fork_height` in `view`, which is already published.
     pub fn remove_mined(&self, view: &dyn ChainView, fork_height: u64) -> Result<(), ReadError> {
         self.begin_epoch();
@@ -178,8 +196,7 @@ impl TransactionPool {
             }
             self.remove_ids(view.read_transactions(height)?.iter().map(Transaction::compute_id).collect());
         }
-        // Every rank has changed, and peers may now have space for what they refused.
-        self.change_state(|state| state.announced_ids.clear());
+        self.change_state(|state| state.announcements.record_block());
         Ok(())
     }
 
@@ -206,6 +223,7 @@ impl TransactionPool {
             for id in ids {
                 if state.queues.find_transaction(&id).is_some() {
                     state.queues.remove(&id);
+                    state.announcements.record_removal(&id);
                     state.mined_ids.insert(id, now);
                 }
             }
@@ -217,7 +235,7 @@ impl TransactionPool {
         let ranked_ids: Vec<_> = {
             let state = self.state.lock();
             let entries = rank_entries(&state.queues, ANNOUNCED_BLOCK_COUNT, state.epoch);
-            entries.iter().map(|(_, entry)| entry.id).collect()
+            entries.iter().map(|ranked| ranked.entry.id).collect()
         };
         let mut ids = Vec::new();
         for id in ranked_ids {
@@ -228,34 +246,36 @@ impl TransactionPool {
         Ok(self.read_transactions(&ids).1)
     }
 
-    /// Returns once the pool may have changed since the last call.
-    pub async fn wait_for_change(&self) {
-        self.changes.notified().await;
-    }
-
     /// Makes the transactions of lowest rank the ones that [`Self::list_ids`] returns. One that it
     /// did not return before gets a new sequence number, which states its [`RankClass`].
     pub fn update_announced_ids(&self) {
-        let State { queues, announced_ids, epoch, .. } = &mut *self.state.lock();
-        let sequences: HashMap<_, _> =
-            std::mem::take(announced_ids).into_iter().map(|(sequence, id)| (id, sequence)).collect();
-        let mut last_sequence = *self.last_sequence.borrow();
-        for (rank, entry) in rank_entries(queues, ANNOUNCED_BLOCK_COUNT, *epoch) {
-            let sequence = sequences.get(&entry.id).copied().unwrap_or_else(|| {
-                let class = RankClass::from_rank(rank).max(queues.compute_least_class(entry));
-                last_sequence = class.to_sequence(last_sequence);
-                last_sequence
-            });
-            announced_ids.insert(sequence, entry.id);
-        }
-        self.last_sequence.send_if_modified(|old| std::mem::replace(old, last_sequence) != last_sequence);
+        let State { queues, announcements, epoch, .. } = &mut *self.state.lock();
+        announcements.update_ids(queues, *epoch);
+    }
+
+    pub fn get_last_sequence(&self) -> u64 {
+        self.state.lock().announcements.last_sequence
+    }
+
+    /// Calls `visit` for the announced transactions above `after_sequence`, with the sequence number, the id and the bytes
+    /// of one that may be pushed. Stops and returns false when `visit` does.
+    pub fn visit_announced(
+        &self,
+        after_sequence: u64,
+        mut visit: impl FnMut(u64, &Hash, Option<&Transaction>) -> bool,
+    ) -> bool {
+        let state = self.state.lock();
+        state.announcements.ids.range(after_sequence.saturating_add(1)..).all(|(sequence, announced)| {
+            let pushed = announced.is_pushed.then(|| state.queues.find_transaction(&announced.id));
+            visit(*sequence, &announced.id, pushed.flatten())
+        })
     }
 
     /// Returns up to `limit` announced ids with their sequence numbers, which are above `after_sequence`.
     pub fn list_ids(&self, after_sequence: u64, limit: usize) -> Vec<(u64, Hash)> {
         let state = self.state.lock();
-        let later_ids = state.announced_ids.range(after_sequence.saturating_add(1)..);
-        later_ids.take(limit).map(|(sequence, id)| (*sequence, *id)).collect()
+        let later_ids = state.announcements.ids.range(after_sequence.saturating_add(1)..);
+        later_ids.take(limit).map(|(sequence, announced)| (*sequence, announced.id)).collect()
     }
 
     /// Returns the length of the longest prefix of `ids` whose transactions fit one block, and
@@ -281,6 +301,12 @@ impl TransactionPool {
         state.queues.find_transaction(id).is_some() || state.mined_ids.contains(id, Instant::now())
     }
 
+    /// Returns whether [`Self::is_pending`] holds for each of `ids`.
+    pub fn are_all_pending(&self, ids: &[ShortId]) -> bool {
+        let state = self.state.lock();
+        ids.iter().all(|id| state.queues.find_id(*id).is_some() || state.mined_ids.contains_short_id(*id))
+    }
+
     /// Returns whether the pool has a transaction with one of `ids`.
     pub fn contains_any<'a>(&self, mut ids: impl Iterator<Item = &'a Hash>) -> bool {
         let state = self.state.lock();
@@ -290,10 +316,5 @@ impl TransactionPool {
     #[cfg(test)]
     pub fn contains(&self, id: &Hash) -> bool {
         self.state.lock().queues.find_transaction(id).is_some()
-    }
-
-    /// Returns a receiver of the newest sequence number.
-    pub fn subscribe(&self) -> watch::Receiver<u64> {
-        self.last_sequence.subscribe()
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use superblock_chain::{Hash, Transaction};
 
 use super::{
-    SubmitError,
+    ShortId, SubmitError,
     rank_class::RankClass,
     source::{Group, Origin, RECOVERED_BYTE_LIMIT, SHARED_BYTE_LIMIT, Source},
 };
@@ -30,7 +30,7 @@ pub(super) struct Entry {
     pub id: Hash,
     pub transaction: Transaction,
     /// Sorted by source.
-    offers: Vec<(Source, RankClass)>,
+    pub offers: Vec<(Source, RankClass)>,
 }
 
 impl Entry {
@@ -53,7 +53,7 @@ pub(super) struct Queue {
 #[derive(Default)]
 pub(super) struct SourceQueues {
     entries: HashMap<EntryKey, Entry>,
-    keys: HashMap<Hash, EntryKey>,
+    keys: BTreeMap<Hash, EntryKey>,
     next_key: EntryKey,
     /// No queue is empty.
     queues: BTreeMap<Source, Queue>,
@@ -66,6 +66,8 @@ pub(super) struct SourceQueues {
     byte_count: usize,
     /// The accepted transactions that were evicted since the pool last took this list.
     pub evicted_ids: Vec<Hash>,
+    /// The transactions that got a new offer or a lower class since the pool last took this list.
+    pub offered_ids: Vec<Hash>,
 }
 
 impl SourceQueues {
@@ -79,6 +81,18 @@ impl SourceQueues {
 
     pub fn find_transaction(&self, id: &Hash) -> Option<&Transaction> {
         self.keys.get(id).map(|key| &self.entries[key].transaction)
+    }
+
+    pub fn find_key(&self, id: &Hash) -> Option<EntryKey> {
+        self.keys.get(id).copied()
+    }
+
+    pub fn find_id(&self, short_id: ShortId) -> Option<Hash> {
+        self.keys.range(short_id.to_range()).next().map(|(id, _)| *id)
+    }
+
+    pub fn get_last_key(&self) -> EntryKey {
+        self.next_key
     }
 
     pub fn list_ids(&self) -> Vec<Hash> {
@@ -151,6 +165,7 @@ impl SourceQueues {
     fn insert_offer(&mut self, key: EntryKey, offer_index: usize, source: Source, class: RankClass) {
         let entry = self.entries.get_mut(&key).expect("each key has an entry");
         entry.offers.insert(offer_index, (source, class));
+        self.offered_ids.push(entry.id);
         let byte_count = entry.count_bytes();
         self.byte_count += OFFER_OVERHEAD;
         self.change_queue(source, |queue| {
@@ -168,7 +183,9 @@ impl SourceQueues {
         }
         let entry = self.entries.get_mut(&key).expect("each key has an entry");
         match entry.find_offer(source) {
+            Ok(index) if entry.offers[index].1 == class => return true,
             Ok(index) => {
+                self.offered_ids.extend((class < entry.offers[index].1).then_some(*id));
                 let offers = &mut self.queues.get_mut(&source).expect("each offer has a queue").offers;
                 offers.remove(&(std::mem::replace(&mut entry.offers[index].1, class), key));
                 offers.insert((class, key));

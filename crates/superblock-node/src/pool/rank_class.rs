@@ -1,5 +1,6 @@
 //! The coarse rank of a transaction.
 
+use serde::{Deserialize, Serialize};
 use superblock_chain::payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT};
 
 /// A shorter transaction takes as large a share of a block as one of this size.
@@ -9,11 +10,19 @@ const BACKLOG_LIMIT: usize = 8;
 
 /// A rank, rounded down to 0 or to [`MINIMUM_WEIGHT`] times a power of two. With exact ranks, a peer
 /// could put ever new transactions at the front of its queue, and have each relayed as its first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RankClass(u8);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "u8")]
+pub struct RankClass(u8);
+
+impl From<u8> for RankClass {
+    /// Returns the class with `number`, or the highest.
+    fn from(number: u8) -> Self {
+        Self(number.min(Self::COUNT as u8 - 1))
+    }
+}
 
 impl RankClass {
-    const COUNT: u64 = 16;
+    pub(super) const COUNT: u64 = 16;
     /// Lower sequence numbers come from a node that states no classes.
     const FIRST_SEQUENCE: u64 = 1 << 48;
 
@@ -28,12 +37,21 @@ impl RankClass {
         Self::from_rank(MINIMUM_WEIGHT * other_count.min(BACKLOG_LIMIT))
     }
 
+    /// Returns whether a source with a full backlog can have this class.
+    pub(super) fn is_backlogged(self) -> bool {
+        self >= Self::from_backlog(BACKLOG_LIMIT)
+    }
+
+    pub(super) fn to_index(self) -> usize {
+        self.0.into()
+    }
+
     pub(super) fn to_rank(self) -> usize {
         self.0.checked_sub(1).map_or(0, |exponent| MINIMUM_WEIGHT << exponent)
     }
 
     /// Returns the class that a peer's sequence number states.
-    pub fn from_sequence(sequence: u64) -> Self {
+    pub(crate) fn from_sequence(sequence: u64) -> Self {
         Self((sequence.saturating_sub(Self::FIRST_SEQUENCE) % Self::COUNT) as u8)
     }
 

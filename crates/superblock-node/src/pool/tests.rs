@@ -297,7 +297,7 @@ fn two_blocks_are_announced_once_per_tip() {
     let (sequences, announced_ids): (Vec<_>, Vec<_>) = fixture.list_announced().into_iter().unzip();
     assert_eq!(announced_ids, ids[16..48]);
     assert!(sequences[0] > old_sequences[31]);
-    assert_eq!(*fixture.pool.subscribe().borrow(), sequences[31]);
+    assert_eq!(fixture.pool.get_last_sequence(), sequences[31]);
 }
 
 #[test]

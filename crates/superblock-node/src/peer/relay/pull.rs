@@ -1,4 +1,4 @@
-//! Announces the local pool's next transactions to peers, and copies theirs.
+//! Requests the transactions of a peer that no push link has delivered.
 
 use std::{
     collections::HashMap,
@@ -7,21 +7,25 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use superblock_chain::{Hash, Transaction};
 use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep, sleep_until},
+    sync::Notify,
+    time::{Instant, sleep},
 };
 
 use super::{
-    Peer, PeerError, Violation,
-    protocol::{PeerRequest, PeerResponse},
+    get_origin, insert_transaction,
     requested_ids::{ACTIVITY_TIMEOUT, RequestedIds, TransferActivity},
+    worker::ThrottledWorker,
 };
 use crate::{
     NodeHandle, SubmitError,
-    blocking::run_blocking,
     chain_service::contains_block,
+    peer::{
+        Peer, PeerError, Violation,
+        protocol::{PeerRequest, PeerResponse, PoolUpdate},
+    },
     pool::{Origin, RankClass},
 };
 
@@ -29,51 +33,44 @@ use crate::{
 const LIST_INTERVAL: Duration = Duration::from_millis(50);
 /// The pause before the same ids are requested again, after the chain could not be searched.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
-/// The time from the start of one job to the start of the next, per unit of the job's CPU time.
-const PERIOD_RATIO: u32 = 8;
 /// How often a list checks the requests or the download for which it waits.
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 const CHAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a download of several blocks delays one request for transactions.
 const MAXIMUM_DOWNLOAD_WAIT: Duration = Duration::from_secs(30);
 
-/// Runs blocking jobs in first-in, first-out order on at most `1 / PERIOD_RATIO` of a core.
+/// The sequence numbers of a peer whose ids must be listed.
 #[derive(Default)]
-struct ThrottledWorker {
-    next_start_time: Arc<Mutex<Option<Instant>>>,
+pub(super) struct MissingSequences {
+    /// The number after which they start, if that is not the end of the last list, and the last number.
+    range: Mutex<(Option<u64>, u64)>,
+    changes: Notify,
 }
 
-impl ThrottledWorker {
-    async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let mut next_start_time = self.next_start_time.clone().lock_owned().await;
-        if let Some(time) = next_start_time.filter(|time| *time > Instant::now()) {
-            sleep_until(time).await;
-        }
-        // The job owns the lock, so a peer cannot avoid the pause by disconnecting.
-        run_blocking(move || {
-            let (start_time, cpu_time) = (Instant::now(), cpu_time::ThreadTime::now());
-            let output = job();
-            *next_start_time = Some(start_time + cpu_time.elapsed() * PERIOD_RATIO);
-            output
-        })
-        .await
+impl MissingSequences {
+    /// Adds all numbers from the end of the last list up to `sequence`.
+    pub fn extend_to(&self, sequence: u64) {
+        self.range.lock().1 = sequence;
+        self.changes.notify_one();
     }
-}
 
-/// Keeps the pool's announced ids current.
-pub(crate) async fn announce_transactions(handle: NodeHandle) {
-    let worker = ThrottledWorker::default();
-    loop {
-        handle.pool().wait_for_change().await;
-        let handle = handle.clone();
-        worker.run_job(move || handle.pool().update_announced_ids()).await;
-        sleep(LIST_INTERVAL).await;
+    /// Adds the numbers that `update` covers.
+    pub fn add_range(&self, update: &PoolUpdate) {
+        let (after_sequence, last_sequence) = &mut *self.range.lock();
+        *after_sequence = Some(update.after_sequence.min(after_sequence.unwrap_or(u64::MAX)));
+        *last_sequence = update.last_sequence.max(*last_sequence);
+        self.changes.notify_one();
+    }
+
+    async fn take_range(&self) -> (Option<u64>, u64) {
+        self.changes.notified().await;
+        std::mem::take(&mut self.range.lock())
     }
 }
 
 /// The workers that add peers' transactions. Inbound peers cost nothing, so they cannot delay outbound ones.
 #[derive(Default)]
-pub(super) struct TransactionRelay {
+pub(in crate::peer) struct TransactionRelay {
     inbound_worker: ThrottledWorker,
     outbound_worker: ThrottledWorker,
     requested_ids: RequestedIds,
@@ -85,24 +82,22 @@ impl TransactionRelay {
         handle: &NodeHandle,
         peer: &Arc<Peer>,
     ) -> Result<Infallible, PeerError> {
-        let mut pool_sequence = peer.pool_sequence.subscribe();
         let mut copied_sequence = 0;
         loop {
-            let announced_sequence = *pool_sequence
-                .wait_for(|sequence| *sequence > copied_sequence)
-                .await
-                .expect("peer holds the sender");
-            match self.copy_transactions(handle, peer, copied_sequence).await {
-                Ok(last_sequence) => copied_sequence = last_sequence.unwrap_or(announced_sequence),
-                Err(SubmitError::Invalid(error)) => return Err(Violation::from(error).into()),
-                Err(_) => sleep(RETRY_INTERVAL).await,
+            let (after_sequence, announced_sequence) = peer.relay.missing_sequences.take_range().await;
+            copied_sequence = after_sequence.unwrap_or(copied_sequence);
+            while copied_sequence < announced_sequence {
+                match self.copy_transactions(handle, peer, copied_sequence).await {
+                    Ok(last_sequence) => copied_sequence = last_sequence.unwrap_or(announced_sequence),
+                    Err(SubmitError::Invalid(error)) => return Err(Violation::from(error).into()),
+                    Err(_) => sleep(RETRY_INTERVAL).await,
+                }
+                sleep(LIST_INTERVAL).await;
             }
-            sleep(LIST_INTERVAL).await;
         }
     }
 
-    /// Copies one list of ids above `after_sequence`, and returns its last sequence number. What exceeds
-    /// the peer's share is skipped: the peer announces it again after the next block.
+    /// Copies one list of ids above `after_sequence`, and returns its last sequence number.
     async fn copy_transactions(
         &self,
         handle: &NodeHandle,
@@ -115,10 +110,8 @@ impl TransactionRelay {
         else {
             return Ok(None);
         };
-        let (worker, origin) = match peer.get_key() {
-            Some(key) => (&self.outbound_worker, Origin::OutboundPeer(peer.socket_address.ip(), key)),
-            None => (&self.inbound_worker, Origin::InboundPeer(peer.socket_address.ip())),
-        };
+        let worker = if peer.is_outbound() { &self.outbound_worker } else { &self.inbound_worker };
+        let origin = get_origin(peer);
         let (last_sequence, mut transactions) = (entries.last().map(|(sequence, _)| *sequence), Vec::new());
         let (mut answered_count, mut reservation, mut wait_duration) = (0, None, Duration::ZERO);
         while !entries.is_empty() {
@@ -220,11 +213,7 @@ fn insert_transactions(
     for transaction in transactions {
         transaction.check_size()?;
         let Some(&sequence) = sequences.get(&transaction.compute_id()) else { continue };
-        let load_view = || handle.load_snapshot().view().clone() as _;
-        match handle.pool().insert(transaction, origin, RankClass::from_sequence(sequence), load_view) {
-            Ok(_) | Err(SubmitError::PoolFull { .. }) => {}
-            Err(error) => return Err(error),
-        }
+        insert_transaction(handle, transaction, origin, RankClass::from_sequence(sequence))?;
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use superblock_chain::Hash;
 use tokio::time::Instant;
 
-use super::Peer;
+use crate::peer::Peer;
 
 /// A transfer is stalled if it receives fewer bytes in this time.
 pub(super) const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,0 +1,128 @@
+//! Tells one peer of the pool's announced transactions.
+
+use std::{pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::select_push_links;
+use crate::{
+    NodeHandle,
+    peer::{
+        Peer,
+        protocol::{MAXIMUM_BATCH_LENGTH, Message, POOL_UPDATE_MARKER, PoolUpdate},
+    },
+    pool::{RankClass, ShortId},
+};
+
+/// The longest time until a peer hears of a transaction.
+const MAXIMUM_INTERVAL: Duration = Duration::from_millis(2500);
+/// An update ends after the transaction that reaches this size, so that it delays no block for long.
+const MAXIMUM_PUSHED_BYTES: usize = 16 << 10;
+
+pub(in crate::peer) struct PoolFeed<'a> {
+    /// `None` for a program without a pool.
+    node: Option<&'a NodeHandle>,
+    peer: &'a Peer,
+    interval: Duration,
+    timer: Pin<Box<Sleep>>,
+    has_sent_marker: bool,
+    sent_sequence: u64,
+    /// The `is_selected` of the last update, if there was one.
+    sent_selection: Option<bool>,
+    /// Whether the last update had no space for all that was announced.
+    is_truncated: bool,
+}
+
+impl<'a> PoolFeed<'a> {
+    /// Returns a feed that has a message at least once per `keepalive_interval`.
+    pub fn new(node: Option<&'a NodeHandle>, peer: &'a Peer, keepalive_interval: Duration) -> Self {
+        let interval = keepalive_interval.min(MAXIMUM_INTERVAL);
+        Self {
+            node,
+            peer,
+            interval,
+            timer: Box::pin(sleep(interval)),
+            has_sent_marker: false,
+            sent_sequence: 0,
+            sent_selection: None,
+            is_truncated: false,
+        }
+    }
+
+    /// Returns the next message, which must be sent. Cancel safe.
+    pub async fn wait_for_message(&mut self) -> Message {
+        if !std::mem::replace(&mut self.has_sent_marker, true) {
+            return Message::PoolSequence(self.node.map_or(0, |_| POOL_UPDATE_MARKER));
+        }
+        loop {
+            let is_due = self.is_truncated
+                || tokio::select! {
+                    biased;
+                    () = &mut self.timer => true,
+                    () = self.peer.relay.feed_changes.notified() => false,
+                };
+            if let Some(message) = self.build_message(is_due) {
+                self.timer.as_mut().reset(Instant::now() + self.interval);
+                return message;
+            }
+        }
+    }
+
+    fn build_message(&mut self, is_due: bool) -> Option<Message> {
+        match self.node {
+            Some(node) if self.peer.relay.accepts_updates.load(Relaxed) => {
+                self.build_update(node, is_due).map(Message::PoolUpdate)
+            }
+            node => {
+                let sequence = node.map_or(0, |node| node.pool().get_last_sequence());
+                let has_changed = std::mem::replace(&mut self.sent_sequence, sequence) != sequence;
+                (is_due || has_changed).then_some(Message::PoolSequence(sequence))
+            }
+        }
+    }
+
+    /// Unless `is_due`, returns an update only if a push link has news for the peer, or the selection has changed.
+    fn build_update(&mut self, node: &NodeHandle, is_due: bool) -> Option<PoolUpdate> {
+        let (relay, is_first) = (&self.peer.relay, self.sent_selection.is_none());
+        if is_due || is_first {
+            select_push_links(node.list_connections());
+        }
+        let mut update = PoolUpdate {
+            after_sequence: self.sent_sequence,
+            last_sequence: self.sent_sequence,
+            is_selected: relay.is_selected.load(Relaxed),
+            is_push_link: relay.is_push_link(),
+            transactions: Vec::new(),
+            ids: Vec::new(),
+        };
+        let mut is_needed = is_due || self.sent_selection != Some(update.is_selected);
+        // A peer that downloads several blocks needs its link for them.
+        let peer_height = self.peer.announcement.borrow().tip.height;
+        let can_push = update.is_push_link
+            && !is_first
+            && peer_height.saturating_add(1) >= node.load_snapshot().tip().height;
+        let (mut received_ids, mut byte_count) = (relay.inbox.received_ids.lock(), 0);
+        let is_complete = node.pool().visit_announced(self.sent_sequence, |sequence, id, pushed| {
+            let (class, id) = (RankClass::from_sequence(sequence), ShortId::from(id));
+            let is_news = update.is_push_link && !received_ids.contains(&id);
+            match pushed.filter(|_| can_push && is_news) {
+                Some(transaction) => {
+                    byte_count += transaction.0.len();
+                    update.transactions.push((class, transaction.clone()));
+                }
+                None => update.ids.push((class, id)),
+            }
+            (update.last_sequence, is_needed) = (sequence, is_needed || is_news);
+            byte_count < MAXIMUM_PUSHED_BYTES && update.count_entries() < MAXIMUM_BATCH_LENGTH
+        });
+        if is_complete && !is_needed {
+            return None;
+        }
+        if is_complete {
+            received_ids.clear();
+        }
+        (self.sent_sequence, self.sent_selection) = (update.last_sequence, Some(update.is_selected));
+        self.is_truncated = !is_complete;
+        Some(update)
+    }
+}
