@@ -71,11 +71,13 @@ impl GroupContext {
         let is_fresh = random.random_bool(self.settings.fresh_share);
         let mut stored = if is_fresh { None } else { self.stored_chains.draw_chain(&mut random) };
         let (link, mut options) = self.draw_client_settings(stored.is_some(), &mut random);
+        let environment = self.create_environment(link, random.random());
         for attempt in 0..=self.settings.retry_count {
             let is_last = attempt == self.settings.retry_count;
             let stored = if is_last { stored.take() } else { stored.clone() };
-            let (mut record, retry_after, suggests_overload) =
-                self.run_attempt(scheduled_us, stored, (link, options.clone()), &mut random).await;
+            let (mut record, retry_after, suggests_overload) = self
+                .run_attempt(scheduled_us, stored, (environment.clone(), options.clone()), &mut random)
+                .await;
             let delay =
                 if self.settings.obeys_retry_after { retry_after } else { Some(self.settings.retry_delay) };
             let delay = delay.filter(|_| !is_last && matches!(record.result, SyncResult::Undecided { .. }));
@@ -152,7 +154,7 @@ impl GroupContext {
         &self,
         scheduled_us: u64,
         stored: Option<StoredChain>,
-        (link, options): (LinkProfile, SyncOptions),
+        (environment, options): (Environment, SyncOptions),
         random: &mut Pcg64Mcg,
     ) -> (SyncRecord, Option<Duration>, bool) {
         let LoadContext { network, address_book, observer, .. } = &*self.load;
@@ -173,7 +175,7 @@ impl GroupContext {
             addresses[start..].shuffle(random);
         }
         let traffic = Arc::new(SyncTraffic::new(address_book.clone(), observer.clone()));
-        let environment = observe_environment(self.create_environment(link, random.random()), &traffic);
+        let environment = observe_environment(environment, &traffic);
         let mut session =
             Session::new(&network.consensus, &addresses, environment).with_roles(&self.get_roles());
         let machine = session.create_sync(options, session.build_candidate_list(), stored);
@@ -206,13 +208,17 @@ impl GroupContext {
     pub(super) fn create_environment(&self, link: LinkProfile, seed: u64) -> Environment {
         let LoadContext { address_book, sockets, connector, unreachable_keys, .. } = &*self.load;
         let (socket, keys) = (sockets[seed as usize % sockets.len()].clone(), unreachable_keys.clone());
+        let source = self.settings.source_network.map(|network| {
+            network.network() | (network.hostmask() & Ipv4Addr::from_bits((seed >> 32) as u32))
+        });
         let create_socket = move || -> Box<dyn DatagramSocket> {
-            Box::new(FilteredSocket { inner: socket.create_client_socket(), unreachable_keys: keys.clone() })
+            Box::new(FilteredSocket {
+                inner: socket.create_client_socket(source),
+                unreachable_keys: keys.clone(),
+            })
         };
-        let source = self
-            .settings
-            .distinct_sources
-            .then(|| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (seed % (1 << 23)) as u32));
+        let loopback_source = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (seed % (1 << 23)) as u32);
+        let source = source.or(self.settings.distinct_sources.then_some(loopback_source));
         let direct = Environment {
             dialer: Some(filter_dialer(connector.clone().create_dialer(source), unreachable_keys.clone())),
             datagram_socket: Some(Arc::new(create_socket)),

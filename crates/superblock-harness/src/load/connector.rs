@@ -24,7 +24,7 @@ use superblock_client::{
 use superblock_wire::{PeerAddress, PublicKey, decode, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 use tokio_yamux::{Config, Control, Session, StreamHandle, session::SessionType};
@@ -181,8 +181,11 @@ async fn forward_until_closed(client: impl Stream, server: impl Stream) {
 }
 
 async fn dial_from(source: Option<Ipv4Addr>, address: SocketAddr) -> io::Result<TcpStream> {
-    let Some(source) = source else {
+    let Some(source) = source.filter(|_| address.is_ipv4()) else {
         return dial_tcp(&Environment::default(), &PeerAddress::new(PublicKey([0; 32]), address)).await;
     };
-    crate::request_flood::connect_from((source, 0).into(), address).await
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    socket.bind((source, 0).into())?;
+    socket.connect(address).await
 }

@@ -1,8 +1,9 @@
 //! The settings of a group of similar clients.
 
-use std::{fmt::Display, ops::RangeInclusive, time::Duration};
+use std::{fmt::Display, net::UdpSocket, ops::RangeInclusive, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use ipnet::Ipv4Net;
 use serde::Deserialize;
 use superblock_client_core::sync::SyncOptions;
 use superblock_node::duration::deserialize_duration;
@@ -68,6 +69,8 @@ pub struct ClientGroup {
     pub honest_peer_count: Option<usize>,
     /// Gives each client's streams their own source address in 127.0.0.0/8, for nodes on Linux's loopback.
     pub distinct_sources: bool,
+    /// Gives each client a random address of this network, for its datagrams and streams. All must be local addresses.
+    pub source_network: Option<Ipv4Net>,
     /// Each client's own access link.
     pub link: LinkProfile,
 }
@@ -98,6 +101,7 @@ impl Default for ClientGroup {
             has_roles: true,
             honest_peer_count: None,
             distinct_sources: false,
+            source_network: None,
             link: LinkProfile::default(),
         }
     }
@@ -163,6 +167,10 @@ impl ClientGroup {
             .iter()
             .flatten()
             .try_for_each(|peer| check_range("a node index in peers", *peer, 0..=node_count - 1))?;
+        if let Some(network) = self.source_network {
+            UdpSocket::bind((network.network(), 0))
+                .with_context(|| format!("source_network is {network}, expected local addresses"))?;
+        }
         check_link(&self.link)
     }
 

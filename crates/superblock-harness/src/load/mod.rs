@@ -28,6 +28,7 @@ use std::{
 use anyhow::{Context, anyhow};
 pub use connector::serve_connections;
 pub use group::{ClientGroup, MAXIMUM_DURATION, MAXIMUM_RATE, check_duration, check_link, check_range};
+pub use ipnet::Ipv4Net;
 pub use metrics::{MetricsSampler, fetch_metrics};
 pub(crate) use outages::UnreachableKeys;
 pub use peers::LoadPeer;

@@ -10,7 +10,7 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use superblock_client::DatagramSocket;
 use superblock_wire::{PeerAddress, datagram::read_session};
 use tokio::{io::Interest, task::JoinSet};
@@ -35,7 +35,7 @@ type Inboxes = Arc<Mutex<HashMap<u32, Vec<Arc<Mutex<Inbox>>>>>>;
 /// One socket for each address family that the machine has.
 pub(super) struct SharedSocket {
     /// IPv4, then IPv6.
-    sockets: [io::Result<UdpSocket>; 2],
+    sockets: [io::Result<(UdpSocket, Arc<UdpSocketState>)>; 2],
     inboxes: Inboxes,
     _readers: JoinSet<io::Result<()>>,
 }
@@ -46,12 +46,12 @@ impl SharedSocket {
         let (inboxes, mut readers) = (Inboxes::default(), JoinSet::new());
         let bind_family = |address: IpAddr| {
             let socket = UdpSocket::bind((address, 0))?;
-            let state = UdpSocketState::new((&socket).into())?;
+            let state = Arc::new(UdpSocketState::new((&socket).into())?);
             state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
             state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
             let reader = tokio::net::UdpSocket::from_std(socket.try_clone()?)?;
-            readers.spawn(read_datagrams(reader, state, inboxes.clone()));
-            Ok(socket)
+            readers.spawn(read_datagrams(reader, state.clone(), inboxes.clone()));
+            Ok((socket, state))
         };
         match [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()].map(bind_family) {
             [Err(error), Err(_)] => Err(error),
@@ -60,14 +60,15 @@ impl SharedSocket {
     }
 
     /// Returns the socket of one client, which receives the replies to the sessions that it sends.
-    pub(super) fn create_client_socket(self: &Arc<Self>) -> ClientSocket {
-        ClientSocket { shared: self.clone(), inbox: Arc::default(), sessions: Vec::new() }
+    /// Its IPv4 datagrams have the local address `source`.
+    pub(super) fn create_client_socket(self: &Arc<Self>, source: Option<Ipv4Addr>) -> ClientSocket {
+        ClientSocket { shared: self.clone(), source, inbox: Arc::default(), sessions: Vec::new() }
     }
 }
 
 async fn read_datagrams(
     socket: tokio::net::UdpSocket,
-    state: UdpSocketState,
+    state: Arc<UdpSocketState>,
     inboxes: Inboxes,
 ) -> io::Result<()> {
     let mut buffers: [_; BATCH_SIZE] = std::array::from_fn(|_| vec![0; READ_BUFFER_BYTES]);
@@ -99,6 +100,7 @@ async fn read_datagrams(
 /// One client's share of a [`SharedSocket`].
 pub(super) struct ClientSocket {
     shared: Arc<SharedSocket>,
+    source: Option<Ipv4Addr>,
     inbox: Arc<Mutex<Inbox>>,
     sessions: Vec<u32>,
 }
@@ -110,8 +112,12 @@ impl DatagramSocket for ClientSocket {
             self.shared.inboxes.lock().entry(session).or_default().push(self.inbox.clone());
         }
         let address = peer.to_socket_address().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = self.shared.sockets[usize::from(address.is_ipv6())].as_ref().map_err(io::Error::kind)?;
-        match socket.send_to(datagram, address) {
+        let (socket, state) =
+            self.shared.sockets[usize::from(address.is_ipv6())].as_ref().map_err(io::Error::kind)?;
+        let src_ip = self.source.filter(|_| address.is_ipv4()).map(IpAddr::V4);
+        let transmit =
+            Transmit { destination: address, ecn: None, contents: datagram, segment_size: None, src_ip };
+        match state.try_send(socket.into(), &transmit) {
             // A full buffer loses the datagram, as a congested link does.
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
             _ => Ok(()),
@@ -157,7 +163,7 @@ mod tests {
         let (shared, server) = (Arc::new(SharedSocket::bind()?), UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?);
         let peer = PeerAddress::new(PublicKey([0; 32]), server.local_addr()?);
         let encode_reply = |session| DatagramReply::Unavailable { tag: Tag { session, request: 0 } }.encode();
-        let mut clients = [1, 2, 2].map(|session| (session, shared.create_client_socket()));
+        let mut clients = [1, 2, 2].map(|session| (session, shared.create_client_socket(None)));
         for (session, client) in &mut clients {
             client.send_datagram(&peer, &encode_reply(*session))?;
         }
@@ -170,6 +176,18 @@ mod tests {
             assert_eq!(received, (server.local_addr()?, encode_reply(session)));
         }
         assert!(shared.inboxes.lock().is_empty());
+        Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn datagrams_have_the_source_address_of_their_client() -> io::Result<()> {
+        let (shared, server) = (Arc::new(SharedSocket::bind()?), UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?);
+        let peer = PeerAddress::new(PublicKey([0; 32]), server.local_addr()?);
+        for source in [Ipv4Addr::new(127, 1, 2, 3), Ipv4Addr::new(127, 4, 5, 6)] {
+            shared.create_client_socket(Some(source)).send_datagram(&peer, &[0])?;
+            assert_eq!(server.recv_from(&mut [0; 64])?.1.ip(), source);
+        }
         Ok(())
     }
 }

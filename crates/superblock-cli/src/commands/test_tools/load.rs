@@ -13,7 +13,8 @@ use superblock_checker::{Evidence, check_history, recording::Recorder};
 use superblock_harness::{
     devnet::HISTORY_DIRECTORY_NAME,
     load::{
-        ClientGroup, Load, LoadOptions, LoadPeer, MetricsSampler, check_duration, check_range, fetch_metrics,
+        ClientGroup, Ipv4Net, Load, LoadOptions, LoadPeer, MetricsSampler, check_duration, check_range,
+        fetch_metrics,
     },
 };
 use superblock_net::StoredFile;
@@ -112,6 +113,9 @@ pub struct Arguments {
     /// The fraction of arrivals that confirm a payment of the chain.
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     confirm_share: f64,
+    /// Give each phone a random address of this IPv4 network, all of which must be local, such as 127.128.0.0/9 on Linux.
+    #[arg(long, value_name = "CIDR")]
+    source_network: Option<Ipv4Net>,
     /// Determines arrivals, peers and stored tips. Give each machine its own [default: random].
     #[arg(long)]
     seed: Option<u64>,
@@ -138,6 +142,7 @@ impl Arguments {
             known_blocked_share,
             send_share,
             confirm_share,
+            source_network: self.source_network,
             link: LinkProfile {
                 round_trip,
                 jitter,
