@@ -91,3 +91,21 @@ The real run in [adversaries.md](../docs/adversaries.md) has 4,661 misses. Side 
 - Setting extensions aside left an orphaned tip between them and their ancestor as the leader, and that sync ran to its deadline.
 - Cancelling a duplicate download restarted the timers of silent peers. It now spares a round that has had a connection.
 - One forger passed its 4 samples by luck, and a test of 20 s took 20.1. A slow tip now starts with 6, which also changed that test's samples, and costs about 35 misses on bytes.
+
+## Peers that are catching up
+
+**Problem.** With many honest peers catching up, syncs ended in `header_budget`. My first guess, that many ancestors of the tip cost many audits, was wrong: 18 of them, fixed or
+moving, cost at most 374 headers. It takes a known tip that is one block ahead of the ready peers. The sync then asks the unready peers again, each answer is a new
+tip, and each got a fork search and samples. The hundreds of prefixes made the leader's only claimants late, so the plan then tried each lighter tip as the winner against all the others.
+
+**Method.** The 60 simulated syncs of `decision/catching_up.rs`: 3 to 18 of 20 peers catching up, and the new block reaches the ready ones after 1.5 s. Cells are refusals, mean and largest header count.
+Without any change: 27, 771, 999. With all: 0, 376, 551.
+
+| change | alone | all but this |
+|---|---|---|
+| No dispute while a known tip is heavier than the leader | 12, 556, 999 | 0, 502, 717 |
+| An audit against a peer's heavier claim also beats its lighter ones | 19, 712, 998 | 0, 466, 673 |
+| A lighter tip without a ready peer is not tried as the winner | 6, 639, 998 | 6, 495, 998 |
+| An unready peer's tip is first tested as an ancestor, with one block | 23, 765, 998 | 0, 432, 930 |
+
+**Rejected.** Skipping the lighter claims of ready peers too: against 56 hostile machines it put 4,064 actions into one second, above the simulator's limit of 4,000 (3,917 without). Letting a beaten known tip replace its peer's own claim. A hostile seed can make an honest node name a false known tip, and that node's real claim would be lost.

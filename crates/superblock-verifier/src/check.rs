@@ -77,9 +77,11 @@ impl Evidence {
                 }
             }
         }
-        self.check_readiness(winner)
-            .and_then(|()| self.check_clock(proof, unix_time))
-            .map_err(Missing::Eligibility)?;
+        unserved.retain(|tip| {
+            !self.is_superseded(*tip, |heavier| audits.iter().any(|(_, rival)| *rival == heavier))
+        });
+        require_condition(self.has_ready_peer(winner), Missing::Eligibility(UndecidedReason::NoReadyPeer))?;
+        self.check_clock(proof, unix_time).map_err(Missing::Eligibility)?;
         let Some(fresh_from) = self.find_last_stall(&unserved, proof) else {
             return Err(Missing::Comparison(unserved));
         };
@@ -171,12 +173,10 @@ impl Evidence {
     }
 
     /// A peer that is catching up defeats lighter chains, but does not vouch for its own.
-    fn check_readiness(&self, winner: TipIndex) -> Result<(), UndecidedReason> {
-        let has_ready_peer = self
-            .list_valid_claims()
+    pub fn has_ready_peer(&self, winner: TipIndex) -> bool {
+        self.list_valid_claims()
             .filter(|claim| !self.peers[claim.peer.0].is_delisted)
-            .any(|claim| claim.ready_request.is_some() && self.is_near(winner, claim));
-        has_ready_peer.then_some(()).ok_or(UndecidedReason::NoReadyPeer)
+            .any(|claim| claim.ready_request.is_some() && self.is_near(winner, claim))
     }
 
     fn check_clock(&self, proof: &Proof, unix_time: u64) -> Result<(), UndecidedReason> {

@@ -93,6 +93,16 @@ impl Evidence {
             || self.list_claims(rival).all(|claim| self.list_peer_claims(claim.peer).any(is_replacement))
     }
 
+    /// Returns whether each claimant of `tip` has also claimed a heavier tip that `is_beaten`. An honest peer's heavier tip is
+    /// real too, so a chain that beats it has more real work than `tip`.
+    pub fn is_superseded(&self, tip: TipIndex, is_beaten: impl Fn(TipIndex) -> bool) -> bool {
+        let get_work = |tip| self.get_tip(tip).block.work;
+        self.list_claims(tip).all(|claim| {
+            self.list_peer_claims(claim.peer)
+                .any(|other| get_work(other.tip) > get_work(tip) && is_beaten(other.tip))
+        })
+    }
+
     /// Returns whether `winner` is an ancestor of `heavier`, at most k deep, by that tip's headers or by the
     /// statement of each of its claimants.
     pub fn is_recent_ancestor(&self, winner: TipIndex, heavier: TipIndex) -> bool {

@@ -101,6 +101,23 @@ fn a_rival_is_settled_by_a_claim_of_the_same_peer_that_is_near_and_no_lighter() 
 }
 
 #[test]
+fn an_audit_against_a_rival_beats_only_the_lighter_claims_of_the_same_peer() {
+    let [honest, rival] = [build_honest(TIP_HEIGHT), build_fork(1000, 300)];
+    for (index, audited_fork, is_beaten) in
+        [(1, (1500, 50), true), (2, (1500, 50), false), (1, (1250, 20), false), (1, (1250, 50), false)]
+    {
+        let audited = build_fork(audited_fork.0, audited_fork.1);
+        let mut driver = Driver::from_chains(&[&honest, &rival, &honest]);
+        driver.add_claim(index, &audited);
+        driver.fetch_data(&honest, &[WHOLE_PROOF]);
+        driver.locate_fork([&honest, &audited], audited_fork.0);
+        driver.run_audit(&honest, &driver.build_requirement(&honest, &audited));
+        let expected = (!is_beaten).then(|| Missing::Comparison(driver.find_tips(&[&rival])));
+        assert_eq!(driver.find_missing(&honest), expected, "{index}, {audited_fork:?}");
+    }
+}
+
+#[test]
 fn only_a_tip_itself_is_on_its_chain_before_any_header_arrives() {
     let [tip, parent] = [TIP_HEIGHT, TIP_HEIGHT - 1].map(build_honest);
     let driver = Driver::from_chains(&[&tip, &parent]);

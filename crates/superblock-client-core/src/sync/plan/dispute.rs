@@ -43,6 +43,16 @@ impl Planner<'_> {
         rivals.retain(|&rival| {
             !evidence.is_settled(leader, rival) && !evidence.is_audit_remembered(leader, rival)
         });
+        // A peer that is catching up claims a heavier tip in each answer, and only the last one needs an audit.
+        let candidates = rivals.clone();
+        let may_be_beaten = |heavier| {
+            candidates.contains(&heavier)
+                && (self.state.get_service(heavier) < Service::Stalled
+                    || evidence.find_audited_tip(leader, heavier).is_some())
+        };
+        rivals.retain(|&rival| {
+            !(self.has_only_unready_claimants(rival) && evidence.is_superseded(rival, may_be_beaten))
+        });
         let are_many = rivals.len() > UNSCREENED_RIVAL_COUNT;
         rivals.retain(|&rival| evidence.find_audited_tip(leader, rival).is_none());
         let is_complete = rivals.extract_if(.., |rival| self.request_anchor(leader, *rival)).count() == 0;

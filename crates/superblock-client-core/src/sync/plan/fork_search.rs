@@ -117,6 +117,13 @@ impl Planner<'_> {
         let (leader_tip, rival_tip) = (self.evidence.get_tip(leader), self.evidence.get_tip(rival));
         let (fork, sides) =
             (ForkSearch::new(self.state, leader, rival), [(leader, leader_tip), (rival, rival_tip)]);
+        // The tip of a peer that is catching up is almost always an ancestor, which one block of the leader shows.
+        let is_probable_ancestor = !fork.is_located()
+            && may_contain_block(leader_tip, rival_tip.block())
+            && self.has_only_unready_claimants(rival);
+        if is_probable_ancestor && !self.require_block(leader, rival_tip.block().height) {
+            return fork;
+        }
         if !fork.is_located() {
             let is_first_round = sides.iter().any(|(_, tip)| !tip.has_prefix(tip.block().height));
             let guide = leader_tip.proof().filter(|_| is_first_round && !self.has_misbehaviour);

@@ -3,7 +3,7 @@
 use superblock_proof::Proof;
 use superblock_verifier::{KnownTipGap, RequestId, Requirement, TipIndex, UnbeatenTip, UndecidedReason};
 
-use super::{Halt, Planner};
+use super::{Halt, Planner, Step};
 
 /// The winner's claimants that are asked again. All machines of a widened sample would use up the call's budget.
 pub(super) const REFRESHED_CLAIMANT_COUNT: usize = 6;
@@ -33,6 +33,20 @@ impl Planner<'_> {
             }
         }
         is_complete
+    }
+
+    /// Postpones the disputes of `leader` while a known tip has more work. The peers that are asked again meanwhile claim
+    /// other tips in each answer, and disputes with all of those would use up the header budget.
+    pub(super) fn wait_for_heavier_known_tips(&mut self, leader: TipIndex) -> Step<()> {
+        let evidence = self.evidence;
+        let is_final =
+            evidence.rank_tips().first() == Some(&leader) && !evidence.policy().allows_overruling();
+        let Some(proof) = evidence.get_tip(leader).proof().filter(|_| is_final) else { return Ok(()) };
+        let unbeaten = evidence.list_unbeaten_tips(leader, proof);
+        match unbeaten.iter().any(|tip| tip.work > self.get_work(leader)) {
+            true => Err(self.wait_for_known_tips(leader, &unbeaten)),
+            false => Ok(()),
+        }
     }
 
     /// Asks more peers, and asks again those that have named the `unbeaten` tips or claimed `winner`, because any of them

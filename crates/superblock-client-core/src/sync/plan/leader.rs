@@ -94,6 +94,7 @@ impl<'a> Planner<'a> {
             }
             self.require_block(leader, evidence.consensus().get_stable_height(tip.block().height));
         }
+        self.wait_for_heavier_known_tips(leader)?;
         let (mut requirements, mut is_complete) = self.list_rival_requirements(leader, lighter)?;
         let proof = self.request_proof(leader).ok_or(Halt::Pending)?;
         if let Some(stored) = self.find_stored_requirement(leader)? {

@@ -205,6 +205,9 @@ impl<'a> Planner<'a> {
         let extensions = self.extract_extensions(&mut ranking);
         let first_tip = *ranking.first().ok_or_else(|| Halt::Refuse(explain_lack_of_tips(evidence)))?;
         for (rank, &tip) in ranking.iter().enumerate() {
+            if rank > 0 && !evidence.has_ready_peer(tip) {
+                continue;
+            }
             // A heavier tip of another branch must beat the extensions too. Their base suffices for its screen.
             let rival_extensions = extensions.iter().filter(|other| {
                 evidence.get_tip(tip).proof().is_some() && self.get_work(**other) < self.get_work(tip)
@@ -330,6 +333,10 @@ impl<'a> Planner<'a> {
 
     fn has_slow_claimants(&self, tip: TipIndex) -> bool {
         self.evidence.list_claims(tip).filter(|claim| self.state.is_slow(claim.peer)).count() > 1
+    }
+
+    fn has_only_unready_claimants(&self, tip: TipIndex) -> bool {
+        self.evidence.list_claims(tip).all(|claim| claim.ready_request.is_none())
     }
 
     fn get_work(&self, tip: TipIndex) -> Work {
