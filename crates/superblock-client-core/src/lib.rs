@@ -3,10 +3,15 @@
 //!
 //! Wallets use `superblock-client`. This crate's API can change in any release.
 
+#[allow(dead_code, reason = "the sync and the queries are moving onto it")]
+mod entries;
 pub mod peers;
 pub mod query;
+#[allow(dead_code, reason = "the sync and the queries are moving onto the scheduler")]
 mod requests;
+#[allow(dead_code, reason = "the sync and the queries are moving onto it")]
+mod scheduler;
 pub mod state;
 pub mod sync;
 
-pub use requests::{Action, Allowance, ConnectionId, Input, StateMachine, Traffic, TrafficBudget};
+pub use requests::{Action, Allowance, ConnectionId, Input, StateMachine, Tickets, Traffic, TrafficBudget};

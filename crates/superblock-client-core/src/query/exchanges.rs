@@ -102,7 +102,7 @@ impl Exchanges {
     ) -> Self {
         let mut generator = StdRng::from_seed(seed);
         Self {
-            table: RequestTable::new(generator.random(), budget, allowance),
+            table: RequestTable::new(generator.random(), &candidates, budget, allowance),
             generator,
             protocol: RoundProtocol { response_bytes: limits.response_bytes, ..RoundProtocol::default() },
             exchanges: BTreeMap::new(),
@@ -247,11 +247,11 @@ impl Exchanges {
         };
         let carrier = exchange.carrier;
         let form = (carrier == Carrier::Datagram)
-            .then(|| DatagramForm { nonce: mark_nonce(self.generator.random()), data: None });
+            .then(|| DatagramForm { nonce: Some(mark_nonce(self.generator.random())), data: None });
         let limit = TimeLimit { window: timeout, attempt_duration: timeout };
         let id = self.protocol.timeouts.open_request(endpoint, limit, form.is_some());
         self.protocol.attempts.insert(id, attempt);
-        self.protocol.nonces.extend(form.as_ref().map(|form| (id, form.nonce)));
+        self.protocol.nonces.extend(form.as_ref().and_then(|form| Some((id, form.nonce?))));
         self.table.insert(&self.protocol.timeouts, id, endpoint, form);
         self.table.send(&mut self.protocol, id, carrier);
     }

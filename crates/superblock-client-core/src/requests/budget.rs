@@ -2,9 +2,15 @@
 //!
 //! A packet is a datagram, or up to [`PACKET_LENGTH`] bytes of the requests on a connection. Nothing refills an allowance.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
 
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
+
+use super::Tickets;
+use crate::scheduler::Bucket;
 
 const PACKET_LENGTH: usize = MAXIMUM_DATAGRAM_SIZE;
 /// At least the bytes that the transport adds to a message, and to the first one of a connection.
@@ -91,13 +97,30 @@ struct Usage {
     has_new_list: bool,
 }
 
-/// The budget of one call. Its clones share it.
+/// What the state machines of one call share: the limits, the bucket for repeats, and the tickets. Its clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct TrafficBudget(Arc<Mutex<Usage>>);
+pub struct TrafficBudget {
+    usage: Arc<Mutex<Usage>>,
+    pub(crate) bucket: Bucket,
+    pub(super) tickets: Tickets,
+    /// The reading of the client's clock at which the driver's time is zero.
+    pub(crate) start_time: Duration,
+}
 
 impl TrafficBudget {
+    /// Returns the budget of a new call, which can use the `tickets` of the client's earlier calls.
+    pub fn new(tickets: Tickets) -> Self {
+        tickets.remove_used_cookies();
+        Self { tickets, ..Self::default() }
+    }
+
+    /// Returns a clone for a state machine that is created at `time`, a reading of the client's monotonic clock.
+    pub fn clone_at(&self, time: Duration) -> Self {
+        Self { start_time: time, ..self.clone() }
+    }
+
     fn lock_usage(&self) -> MutexGuard<'_, Usage> {
-        self.0.lock().expect("no holder of the lock can panic")
+        self.usage.lock().expect("no holder of the lock can panic")
     }
 
     /// Deducts `traffic` from `allowance`. Returns false, and deducts nothing, if that would exceed its limit.

@@ -4,15 +4,28 @@ use std::time::Duration;
 
 use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
-use superblock_wire::datagram::{
-    ByteRange, CHUNK_LENGTH, Chunk, DatagramReply, DatagramRequest, RequestFlags, Tag, has_overload_mark,
+use superblock_wire::{
+    datagram::{
+        ByteRange, CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, Nonce, RequestFlags, Tag,
+        has_overload_mark,
+    },
+    message::shorten_hash,
 };
 
-use super::{Action, Carrier, Entry, Part, Protocol, RequestTable, body::Insertion};
+use super::{Action, Carrier, Entry, Greeting, Part, PlainRequest, Protocol, RequestTable, body::Insertion};
 
 /// After this many flights, one that follows no reply asks for at most one chunk. A machine that is merely
 /// slow answers every flight, and would fill the link with duplicates.
 const FULL_FLIGHT_COUNT: u32 = 1;
+
+/// What a datagram asks for.
+#[derive(Clone, Copy, Debug)]
+enum Subject {
+    Claim,
+    Hello,
+    /// The part with this index.
+    Part(usize),
+}
 
 /// A datagram that can still be answered.
 #[derive(Clone, Copy, Debug)]
@@ -20,8 +33,7 @@ pub(super) struct SentDatagram {
     tag: Tag,
     id: RequestId,
     endpoint: Endpoint,
-    /// `None` for a claim.
-    part_index: Option<usize>,
+    subject: Subject,
     run_time: Duration,
     has_reply: bool,
     /// Whether a later datagram has reported its loss.
@@ -51,7 +63,10 @@ impl RequestTable {
             (entry.endpoint, timeouts.clock().run_time(), self.round_trip_count + 1);
         let is_full = entry.progress_at.take().is_some() || entry.flight_count < FULL_FLIGHT_COUNT;
         (entry.flight_count, entry.flight_at) = (entry.flight_count + 1, timeouts.clock().now());
-        let mut send_datagram = |part_index, build_request: &dyn Fn(Tag) -> DatagramRequest| {
+        entry.first_sent_at.get_or_insert(entry.flight_at);
+        let cookie = self.machines.get(&endpoint).and_then(|machine| machine.get_cookie());
+        entry.has_sent_part |= cookie.is_some();
+        let mut send_datagram = |subject, build_request: &dyn Fn(Tag) -> DatagramRequest| {
             let tag = Tag { session: self.session, request: self.generator.random() };
             let lost = self.sent_datagrams.iter_mut().find(|sent| {
                 sent.endpoint == endpoint
@@ -63,7 +78,7 @@ impl RequestTable {
             let datagram = build_request(tag).encode_with_flags(RequestFlags {
                 accepts_overload_mark: true,
                 follows_loss,
-                accepts_wait: false,
+                accepts_wait: entry.needs_admission,
             });
             timeouts.clock_mut().uplink_mut().record_send(id, datagram.len());
             self.actions.push_back(Action::SendDatagram { endpoint, datagram });
@@ -71,19 +86,28 @@ impl RequestTable {
                 tag,
                 id,
                 endpoint,
-                part_index,
+                subject,
                 run_time,
                 has_reply: false,
                 is_reported: false,
                 round_trip_count,
             });
         };
-        let Some((tip, &(cookie, _))) = entry.tip.zip(self.cookies.get(&endpoint)) else {
-            return send_datagram(None, &|tag| DatagramRequest::Claim {
-                tag,
-                nonce: entry.nonce,
-                stripe: None,
-            });
+        let Some((tip, cookie)) = entry.tip.zip(cookie) else {
+            let wait_limit =
+                if let Some(PlainRequest::Hello { wait_limit }) = entry.plain { wait_limit } else { None };
+            let wait_limit_ms = wait_limit.map(|limit| limit.as_millis().try_into().unwrap_or(u32::MAX));
+            return match entry.nonce {
+                Some(nonce) => {
+                    send_datagram(Subject::Claim, &|tag| DatagramRequest::Claim { tag, nonce, stripe: None })
+                }
+                // Release 0.4.0 answers with a claim. For a constant nonce that is no claim of this sync.
+                None => send_datagram(Subject::Hello, &|tag| DatagramRequest::Hello {
+                    tag,
+                    nonce: Nonce::default(),
+                    wait_limit_ms,
+                }),
+            };
         };
         for (index, (part, body)) in &entry.bodies {
             let range = body.find_missing_range();
@@ -91,7 +115,7 @@ impl RequestTable {
             let is_probe = matches!(part, Part::Query(_)) && body.bytes.is_empty();
             let length = if is_full { range.end - range.start } else { CHUNK_LENGTH * u32::from(!is_probe) };
             let offset = range.start;
-            send_datagram(Some(*index), &|tag| match part.clone() {
+            send_datagram(Subject::Part(*index), &|tag| match part.clone() {
                 Part::Update { rounded_height, .. } => DatagramRequest::Data {
                     tag,
                     tip,
@@ -99,6 +123,7 @@ impl RequestTable {
                     cookie,
                 },
                 Part::Relay(request) => DatagramRequest::Relay { tag, cookie, request },
+                Part::Attest(request) => DatagramRequest::Attest { tag, cookie, request },
                 Part::Query(request) => DatagramRequest::Query { tag, tip, cookie, offset, length, request },
             });
         }
@@ -107,8 +132,8 @@ impl RequestTable {
     /// Returns whether the send error of `entry` may be that of a device without a network. Its datagrams are then
     /// repeated, because the network that returns may carry only UDP. After an answer, only the requests for claims
     /// need that, since their timeouts permit an adoption.
-    pub(super) fn may_be_offline(&self, entry: &Entry) -> bool {
-        entry.has_send_error && (self.answer_times.is_empty() || !entry.is_data_request())
+    pub(crate) fn may_be_offline(&self, entry: &Entry) -> bool {
+        entry.has_send_error && (self.list_answering_machines().next().is_none() || !entry.is_data_request())
     }
 
     /// Sends a flight that asks for all that is missing of `id`, even if the earlier ones have had no reply.
@@ -135,7 +160,7 @@ impl RequestTable {
 
     /// A datagram that answers no request occupies the link like any other.
     pub(super) fn receive_datagram(&mut self, protocol: &mut impl Protocol, datagram: &[u8]) {
-        protocol.timeouts_mut().clock_mut().record_read(datagram.len());
+        self.record_read(protocol.timeouts_mut(), datagram.len());
         if DatagramReply::decode(datagram)
             .and_then(|reply| self.accept_reply(protocol, reply, has_overload_mark(datagram)))
             .is_none()
@@ -154,36 +179,82 @@ impl RequestTable {
         let index = self.sent_datagrams.iter().rposition(|sent| sent.tag == tag)?;
         let sent = self.sent_datagrams[index];
         self.sent_datagrams[index].has_reply = true;
-        match (reply, sent.part_index) {
-            (DatagramReply::Claim { signed, cookie, .. }, None) => {
+        let (endpoint, now) = (sent.endpoint, protocol.timeouts_mut().clock().elapsed());
+        match (reply, sent.subject) {
+            (DatagramReply::Claim { signed, cookie, .. }, Subject::Claim) => {
                 if !protocol.accept_claim(sent.id, &signed) {
                     self.entries.get_mut(&sent.id)?.has_datagram_failure = true;
                     return None;
                 }
-                let timeouts = protocol.timeouts_mut();
-                self.sent_datagrams.remove(index);
-                self.record_round_trip(timeouts, timeouts.clock().run_time() - sent.run_time);
-                self.overload_marks.insert(sent.endpoint, has_mark);
-                if self.cookies.insert(sent.endpoint, (cookie, timeouts.clock().run_time())).is_none() {
-                    let waiting = self.entries.values_mut().filter(|entry| entry.endpoint == sent.endpoint);
-                    waiting
-                        .filter(|entry| entry.is_data_request())
-                        .for_each(|entry| entry.progress_at = Some(Duration::ZERO));
+                self.record_claim_cookie(endpoint, cookie, has_mark, now);
+            }
+            (DatagramReply::Claim { signed, cookie, .. }, Subject::Hello) => {
+                let (claim, details) = signed.get_unverified_claim();
+                self.record_claim_cookie(endpoint, cookie, has_mark, now);
+                self.machines.entry(endpoint).or_default().greeting = Some(Greeting {
+                    list_version: details.list_version,
+                    tip: claim.is_ready.then(|| shorten_hash(&claim.tip.compute_hash())),
+                    is_catching_up: !claim.is_ready,
+                });
+            }
+            (DatagramReply::Hello { status, .. }, Subject::Hello) => {
+                if !self.has_cookie(endpoint) {
+                    self.release_data_requests(endpoint);
                 }
+                self.record_status(protocol.timeouts_mut(), endpoint, &status);
             }
-            (DatagramReply::Data { chunk, .. }, Some(part_index)) => {
-                self.accept_chunk(protocol, sent.id, part_index, &chunk)?
+            (DatagramReply::Data { chunk, .. }, Subject::Part(part_index)) => {
+                self.accept_chunk(protocol, sent.id, part_index, &chunk)?;
+                self.record_admission(endpoint, now);
             }
-            (DatagramReply::Unavailable { .. }, Some(_)) => {
-                self.entries.get_mut(&sent.id)?.stop_datagrams(protocol.timeouts_mut(), sent.id);
+            (DatagramReply::Wait { ticket, .. }, Subject::Part(_)) => {
+                self.entries.get(&sent.id).filter(|entry| entry.needs_admission)?;
+                self.sent_datagrams.remove(index);
+                self.record_ticket(protocol.timeouts_mut(), endpoint, ticket);
+                self.defer_request(protocol.timeouts_mut(), sent.id);
+                self.machines.entry(endpoint).or_default().has_datagram_answer = true;
+                return Some(());
+            }
+            (DatagramReply::Unavailable { .. }, Subject::Part(_)) => {
                 self.round_trip_count = self.round_trip_count.max(sent.round_trip_count);
+                if self.machines.entry(endpoint).or_default().remove_inherited_cookie() {
+                    self.defer_request(protocol.timeouts_mut(), sent.id);
+                } else {
+                    self.entries.get_mut(&sent.id)?.stop_datagrams(protocol.timeouts_mut(), sent.id);
+                }
                 return None;
             }
             _ => return None,
         }
-        self.answer_times.insert(sent.endpoint, protocol.timeouts_mut().clock().now());
+        let timeouts = protocol.timeouts_mut();
+        if !matches!(sent.subject, Subject::Part(_)) {
+            self.sent_datagrams.remove(index);
+            self.record_round_trip(timeouts, timeouts.clock().run_time() - sent.run_time);
+        }
+        if self.entries.get(&sent.id).is_some_and(Entry::is_hello) {
+            timeouts.record_answer(sent.id);
+        }
+        let machine = self.machines.entry(endpoint).or_default();
+        (machine.answered_at, machine.has_datagram_answer) = (Some(timeouts.clock().now()), true);
+        self.answer_count += u32::from(!sent.has_reply);
         self.round_trip_count = self.round_trip_count.max(sent.round_trip_count);
         Some(())
+    }
+
+    fn record_claim_cookie(&mut self, endpoint: Endpoint, cookie: Cookie, has_mark: bool, now: Duration) {
+        let machine = self.machines.entry(endpoint).or_default();
+        machine.is_busy = has_mark;
+        if machine.add_claim_cookie(cookie, now) {
+            self.release_data_requests(endpoint);
+        }
+    }
+
+    /// Makes the requests that have waited for a cookie of `endpoint` due.
+    fn release_data_requests(&mut self, endpoint: Endpoint) {
+        let waiting = self.entries.values_mut().filter(|entry| entry.endpoint == endpoint);
+        waiting
+            .filter(|entry| entry.is_data_request())
+            .for_each(|entry| entry.progress_at = Some(Duration::ZERO));
     }
 
     /// Returns `None` if `chunk` adds nothing.
@@ -199,16 +270,16 @@ impl RequestTable {
         let is_valid = match body.insert_chunk(chunk) {
             Insertion::Duplicate => return None,
             Insertion::Partial => None,
-            Insertion::Complete => Some(protocol.accept_body(id, part, &body.bytes)),
+            Insertion::Complete => Some(entry.plain.is_some() || protocol.accept_body(id, part, &body.bytes)),
             Insertion::Invalid => Some(false),
         };
         self.round_chunk_count += usize::from(!matches!(part, Part::Relay(_)));
         entry.progress_at = Some(protocol.timeouts_mut().clock().now());
-        if is_valid.is_some() {
-            entry.bodies.remove(&part_index);
-        }
+        let ended = is_valid.and_then(|_| entry.bodies.remove(&part_index));
         if is_valid == Some(false) {
             entry.stop_datagrams(protocol.timeouts_mut(), id);
+        } else if let Some((_, body)) = ended.filter(|_| entry.plain.is_some()) {
+            self.record_plain_reply(protocol.timeouts_mut(), id, Carrier::Datagram, body.bytes);
         }
         Some(())
     }

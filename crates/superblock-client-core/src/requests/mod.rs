@@ -5,11 +5,13 @@
 //! transmission to the [`Timeouts`]. A request has a connection to itself, so none waits behind another.
 //! Each transmission is deducted from the call's [`TrafficBudget`].
 
+mod admission;
 mod attempt;
 mod body;
 mod budget;
 mod datagrams;
 mod interface;
+mod plain;
 mod round_trip;
 mod streams;
 #[cfg(test)]
@@ -18,25 +20,28 @@ mod untracked;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::LazyLock,
     time::Duration,
 };
 
+pub use admission::Tickets;
 pub use budget::{Allowance, Traffic, TrafficBudget};
 pub use interface::{Action, ConnectionId, Input, StateMachine};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_verifier::{ConnectionFailure, Endpoint, RequestId, Timeouts};
+use superblock_verifier::{Candidate, ConnectionFailure, Endpoint, RequestId, Timeouts};
 use superblock_wire::{
-    Request,
-    datagram::{Cookie, Nonce, SignedClaim},
+    PublicKey, Request,
+    datagram::{Nonce, SignedClaim},
     message::ShortHash,
     relay::RelayRequest,
 };
 
-pub(crate) use self::body::{Body, Insertion};
+pub(crate) use self::{
+    admission::{Greeting, Machine},
+    body::{Body, Insertion},
+    plain::PlainRequest,
+};
 use self::{datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};
-
-/// A node accepts a cookie for at least 30 s.
-const COOKIE_LIFETIME: Duration = Duration::from_secs(27);
 
 /// The content of the requests in a table. It ends a request with [`Timeouts::record_answer`] or
 /// [`Timeouts::cancel_request`].
@@ -75,13 +80,15 @@ pub(crate) enum Part {
     Query(Request),
     /// The claims of other peers, which concern no tip. A node cannot repeat a part of its answer.
     Relay(RelayRequest),
+    /// The same for the attestations of monitors.
+    Attest(RelayRequest),
 }
 
 /// How a request travels by datagram.
 #[derive(Clone, Debug)]
 pub(crate) struct DatagramForm {
-    /// For a claim: the request itself, or the way to the cookie that `data` needs.
-    pub(crate) nonce: Nonce,
+    /// For a claim: the request itself, or the way to the cookie that `data` needs. Without it, a hello is that way.
+    pub(crate) nonce: Option<Nonce>,
     pub(crate) data: Option<(ShortHash, Vec<Part>)>,
 }
 
@@ -96,6 +103,12 @@ pub(crate) enum Carrier {
 pub(crate) struct Entry {
     pub(crate) endpoint: Endpoint,
     pub(crate) pending_since: Duration,
+    /// Whether it tells its machine that it accepts a wait, and is held until that machine's ticket is due.
+    pub(crate) needs_admission: bool,
+    /// Whether it has been answered with a ticket.
+    pub(crate) is_deferred: bool,
+    /// The time of its first transmission, whether or not that was deferred.
+    pub(crate) first_sent_at: Option<Duration>,
     /// The number of transmissions by datagram, and the time of the last.
     pub(crate) flight_count: u32,
     pub(crate) flight_at: Duration,
@@ -117,7 +130,10 @@ pub(crate) struct Entry {
     pub(crate) has_send_error: bool,
     /// Whether the budget has denied a repeat after its timeout.
     has_denied_repeat: bool,
-    nonce: Nonce,
+    /// Whether a connection has carried it, or a datagram with a cookie.
+    has_sent_part: bool,
+    plain: Option<PlainRequest>,
+    nonce: Option<Nonce>,
     tip: Option<ShortHash>,
     /// The unanswered parts, by their index in the [`DatagramForm`].
     bodies: BTreeMap<usize, (Part, Body)>,
@@ -140,6 +156,29 @@ impl Entry {
     pub(crate) fn is_data_request(&self) -> bool {
         self.tip.is_some()
     }
+
+    /// Returns whether it can time out.
+    pub(crate) fn is_timed(&self) -> bool {
+        self.plain.is_none()
+    }
+
+    fn is_hello(&self) -> bool {
+        matches!(self.plain, Some(PlainRequest::Hello { .. }))
+    }
+
+    /// Returns whether a further transmission is allowed. A relay's second answer could hold other claims.
+    pub(crate) fn can_repeat(&self) -> bool {
+        !self.bodies.values().any(|(part, _)| matches!(part, Part::Relay(_) | Part::Attest(_)))
+            || !self.has_sent_part
+    }
+
+    /// Returns whether it has been sent, and neither carrier can bring its answer any more.
+    pub(crate) fn has_failed(&self) -> bool {
+        let is_datagram_pending = self.uses_datagrams && self.flight_count > 0;
+        (self.has_datagram_failure || self.failed_attempt_count > 0)
+            && !is_datagram_pending
+            && !self.has_connection()
+    }
 }
 
 /// The open requests of one state machine, with their connections and cookies.
@@ -147,15 +186,19 @@ impl Entry {
 pub(crate) struct RequestTable {
     entries: BTreeMap<RequestId, Entry>,
     sent_datagrams: Vec<SentDatagram>,
-    /// Each with the run time of its arrival.
-    cookies: BTreeMap<Endpoint, (Cookie, Duration)>,
-    /// The time of the last valid reply of each machine.
-    answer_times: BTreeMap<Endpoint, Duration>,
+    /// The key and the replica count of each node.
+    keys: Vec<(PublicKey, usize)>,
+    machines: BTreeMap<Endpoint, Machine>,
+    plain_replies: BTreeMap<RequestId, (Carrier, Vec<u8>)>,
+    /// Whether a request other than a [`PlainRequest`] has been opened.
+    has_timed_request: bool,
+    /// The datagrams and the attempts that have had a valid reply, other than a ticket.
+    answer_count: u32,
+    /// Whether a request that can travel by datagram has been answered over Noise.
+    has_fallback_answer: bool,
     idle_connections: Vec<ConnectionId>,
     /// By peer, the reads of its failed connections that their bytes do not account for.
     wasted_read_counts: BTreeMap<usize, u32>,
-    /// For each machine that has answered by datagram, whether its last claim had an overload mark.
-    overload_marks: BTreeMap<Endpoint, bool>,
     /// The machines that have answered a new connection without the delay of a lost packet.
     prompt_machines: BTreeSet<Endpoint>,
     /// The other new connections that have been answered.
@@ -181,14 +224,23 @@ pub(crate) struct RequestTable {
 }
 
 impl RequestTable {
-    pub(crate) fn new(seed: [u8; 32], budget: TrafficBudget, allowance: Allowance) -> Self {
+    /// The indexes of [`Endpoint`] count `nodes`.
+    pub(crate) fn new<'a>(
+        seed: [u8; 32],
+        nodes: impl IntoIterator<Item = &'a Candidate>,
+        budget: TrafficBudget,
+        allowance: Allowance,
+    ) -> Self {
         let mut generator = StdRng::from_seed(seed);
-        Self {
+        let mut table = Self {
             entries: BTreeMap::new(),
             sent_datagrams: Vec::new(),
-            cookies: BTreeMap::new(),
-            answer_times: BTreeMap::new(),
-            overload_marks: BTreeMap::new(),
+            keys: nodes.into_iter().map(|node| (node.key, node.replica_count)).collect(),
+            machines: BTreeMap::new(),
+            plain_replies: BTreeMap::new(),
+            has_timed_request: false,
+            answer_count: 0,
+            has_fallback_answer: false,
             prompt_machines: BTreeSet::new(),
             slow_handshake_count: 0,
             idle_connections: Vec::new(),
@@ -205,7 +257,9 @@ impl RequestTable {
             budget,
             allowance,
             is_over_budget: false,
-        }
+        };
+        table.inherit_tickets();
+        table
     }
 
     /// Returns whether the budget has denied a request that had not timed out. The state machine must then end before
@@ -233,16 +287,51 @@ impl RequestTable {
 
     /// Returns the machines that have answered by datagram.
     pub(crate) fn list_datagram_sources(&self) -> impl Iterator<Item = Endpoint> + Clone {
-        self.cookies.keys().copied()
+        self.machines
+            .iter()
+            .filter(|(_, machine)| machine.get_cookie().is_some())
+            .map(|(endpoint, _)| *endpoint)
     }
 
     pub(crate) fn has_datagram_answer(&self) -> bool {
-        !self.overload_marks.is_empty()
+        self.machines.values().any(|machine| machine.has_datagram_answer)
+    }
+
+    /// Returns whether machines have answered, and none of them by datagram.
+    pub(crate) fn is_udp_blocked(&self) -> bool {
+        self.has_fallback_answer && !self.has_datagram_answer()
+    }
+
+    /// Returns whether a connection is the better carrier for `entry`.
+    pub(crate) fn prefers_stream(&self, entry: &Entry) -> bool {
+        let has_message = !matches!(entry.plain, Some(PlainRequest::Data { message: None, .. }));
+        !entry.uses_datagrams
+            || entry.has_datagram_failure
+            || (has_message && (self.is_udp_blocked() || self.has_idle_connection(entry.endpoint)))
+    }
+
+    pub(crate) fn machines(&self) -> &BTreeMap<Endpoint, Machine> {
+        &self.machines
+    }
+
+    pub(crate) fn get_machine(&self, endpoint: Endpoint) -> &Machine {
+        static UNKNOWN: LazyLock<Machine> = LazyLock::new(Machine::default);
+        self.machines.get(&endpoint).unwrap_or(&UNKNOWN)
+    }
+
+    pub(crate) fn answer_count(&self) -> u32 {
+        self.answer_count
+    }
+
+    pub(crate) fn budget(&self) -> &TrafficBudget {
+        &self.budget
     }
 
     /// Returns whether the last claim datagram of `endpoint` had an overload mark.
     pub(crate) fn get_overload_mark(&self, endpoint: Endpoint) -> Option<bool> {
-        self.overload_marks.get(&endpoint).copied()
+        Some(self.get_machine(endpoint))
+            .filter(|machine| machine.has_datagram_answer)
+            .map(|machine| machine.is_busy)
     }
 
     /// Returns whether `endpoint` has answered without an overload mark, or promptly on a new connection.
@@ -272,16 +361,19 @@ impl RequestTable {
     }
 
     pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {
-        self.cookies.contains_key(&endpoint)
+        self.get_machine(endpoint).get_cookie().is_some()
     }
 
     /// Returns the machines that have answered by any carrier.
     pub(crate) fn list_answering_machines(&self) -> impl Iterator<Item = Endpoint> {
-        self.answer_times.keys().copied()
+        self.machines
+            .iter()
+            .filter(|(_, machine)| machine.answered_at.is_some())
+            .map(|(endpoint, _)| *endpoint)
     }
 
     pub(crate) fn get_answer_time(&self, endpoint: Endpoint) -> Option<Duration> {
-        self.answer_times.get(&endpoint).copied()
+        self.get_machine(endpoint).answered_at
     }
 
     pub(crate) fn has_idle_connection(&self, endpoint: Endpoint) -> bool {
@@ -299,14 +391,27 @@ impl RequestTable {
         id: RequestId,
         endpoint: Endpoint,
         form: Option<DatagramForm>,
-    ) {
+    ) -> &mut Entry {
+        self.has_timed_request = true;
+        self.insert_entry(timeouts, id, endpoint, form)
+    }
+
+    fn insert_entry(
+        &mut self,
+        timeouts: &Timeouts,
+        id: RequestId,
+        endpoint: Endpoint,
+        form: Option<DatagramForm>,
+    ) -> &mut Entry {
         let (uses_datagrams, now) = (form.is_some(), timeouts.clock().now());
-        let DatagramForm { nonce, data } =
-            form.unwrap_or(DatagramForm { nonce: Nonce::default(), data: None });
+        let DatagramForm { nonce, data } = form.unwrap_or(DatagramForm { nonce: None, data: None });
         let (tip, parts) = data.unzip();
         let entry = Entry {
             endpoint,
             pending_since: now,
+            needs_admission: false,
+            is_deferred: false,
+            first_sent_at: None,
             flight_count: 0,
             flight_at: now,
             progress_at: None,
@@ -318,12 +423,14 @@ impl RequestTable {
             remote_failure_count: 0,
             has_send_error: false,
             has_denied_repeat: false,
+            has_sent_part: false,
+            plain: None,
             nonce,
             tip,
             bodies: parts.into_iter().flatten().map(|part| (part, Body::default())).enumerate().collect(),
             connection: None,
         };
-        self.entries.insert(id, entry);
+        self.entries.entry(id).insert_entry(entry).into_mut()
     }
 
     /// Transmits what is unanswered of `id`, unless it has a connection already or cannot use `carrier`.
@@ -342,10 +449,8 @@ impl RequestTable {
         let has_expired = protocol.timeouts_mut().has_expired(id);
         let allowance = if has_expired { Allowance::OptionalRequests } else { allowance };
         match (self.entries.get(&id), carrier) {
-            // A second answer could hold other claims, and would arrive after the request has ended.
             (Some(entry), _)
-                if entry.is_sent()
-                    && entry.bodies.values().any(|(part, _)| matches!(part, Part::Relay(_))) => {}
+                if !entry.can_repeat() || self.get_due_time(protocol.timeouts_mut(), id).is_some() => {}
             (Some(entry), Carrier::Datagram) if entry.uses_datagrams || self.may_be_offline(entry) => {
                 let traffic = Traffic::from_datagrams(self.count_flight_datagrams(entry));
                 if self.deduct_traffic(id, allowance, traffic) {
@@ -392,8 +497,7 @@ impl RequestTable {
     /// Advances the clock to the driver's time `now`, and passes the reply in `input` to `protocol`.
     pub(crate) fn handle_input(&mut self, protocol: &mut impl Protocol, now: Duration, input: &Input<'_>) {
         protocol.timeouts_mut().clock_mut().advance_to(now);
-        let run_time = protocol.timeouts_mut().clock().run_time();
-        self.cookies.retain(|_, (_, time)| run_time - *time < COOKIE_LIFETIME);
+        self.machines.values_mut().for_each(|machine| machine.remove_expired_cookie(now));
         self.has_local_failure |= matches!(
             input,
             Input::UnsentDatagram(_)
@@ -425,6 +529,13 @@ impl RequestTable {
             Input::NoAddress(_) | Input::ReplicaCount { .. } | Input::Timeout => {}
         }
         self.remove_ended_requests(protocol.timeouts_mut());
+    }
+
+    /// Until a request with a timeout has been opened, the clock would only take the wait for a hello reply for a slow link.
+    fn record_read(&self, timeouts: &mut Timeouts, byte_count: usize) {
+        if self.has_timed_request || self.entries.is_empty() {
+            timeouts.clock_mut().record_read(byte_count);
+        }
     }
 
     fn record_round_trip(&mut self, timeouts: &mut Timeouts, round_trip: Duration) {

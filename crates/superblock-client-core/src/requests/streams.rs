@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use superblock_verifier::{ConnectionFailure, RequestId, Timeouts};
 
+use superblock_wire::{Response, StreamHello, decode};
+
 use super::{
-    Action, Allowance, ConnectionId, Entry, Protocol, RequestTable, Traffic, budget::count_stream_bytes,
+    Action, Allowance, Carrier, ConnectionId, Entry, Protocol, RequestTable, Traffic,
+    admission::insert_stream_hello, budget::count_stream_bytes, plain::PLAIN_READ_LIMIT,
 };
 
 /// Each read stops the link clock for the time of a packet's headers. So a message may arrive in this many reads,
@@ -26,6 +29,10 @@ const LOST_CONNECT_DELAY: Duration = Duration::from_millis(280);
 pub(super) struct Connection {
     pub(super) id: ConnectionId,
     is_connected: bool,
+    /// The link time of its attempt, of its completed connect, or of its last message.
+    active_at: Duration,
+    /// Whether its next message answers a [`StreamHello`].
+    awaits_hello: bool,
     /// The run time of its connect, until its first message.
     opened_at: Option<Duration>,
     /// The run time at which its connect completed.
@@ -45,6 +52,11 @@ impl Connection {
 }
 
 impl Entry {
+    /// Returns the link time of the last event on its connection, and whether the connect has completed.
+    pub(crate) fn get_stream_activity(&self) -> Option<(Duration, bool)> {
+        self.connection.as_ref().map(|connection| (connection.active_at, connection.is_connected))
+    }
+
     fn uses_connection(&self, connection: ConnectionId) -> bool {
         self.connection.as_ref().is_some_and(|own| own.id == connection)
     }
@@ -53,8 +65,17 @@ impl Entry {
 impl RequestTable {
     /// Uses an idle connection to the request's machine, or opens one.
     pub(super) fn send_attempt(&mut self, protocol: &mut impl Protocol, id: RequestId, allowance: Allowance) {
-        let is_new_connection = !self.has_idle_connection(self.entries[&id].endpoint);
-        let messages = protocol.start_attempt(id, is_new_connection);
+        let entry = &self.entries[&id];
+        let is_new_connection = !self.has_idle_connection(entry.endpoint);
+        let hello = StreamHello { cookie: self.get_machine(entry.endpoint).get_cookie() };
+        let mut messages = match &entry.plain {
+            Some(plain) => Vec::from_iter(plain.encode_message(hello)),
+            None => protocol.start_attempt(id, is_new_connection),
+        };
+        let Some(first) = messages.first_mut() else { return };
+        let with_hello =
+            (is_new_connection && entry.needs_admission).then(|| insert_stream_hello(first, hello));
+        let awaits_hello = with_hello.flatten().map(|message| *first = message).is_some() || entry.is_hello();
         if !self.deduct_traffic(id, allowance, Traffic::from_messages(&messages, is_new_connection)) {
             return;
         }
@@ -72,11 +93,16 @@ impl RequestTable {
             self.actions.push_back(Action::Connect { connection });
             connection
         });
-        entry.first_attempt_at.get_or_insert(protocol.timeouts_mut().clock().now());
+        let now = protocol.timeouts_mut().clock().now();
+        entry.first_attempt_at.get_or_insert(now);
+        entry.first_sent_at.get_or_insert(now);
+        entry.has_sent_part = true;
         self.actions.extend(messages.into_iter().map(|request| Action::Send { connection, request }));
         entry.connection = Some(Connection {
             id: connection,
             is_connected: idle.is_some(),
+            active_at: now,
+            awaits_hello,
             opened_at: idle.is_none().then(|| protocol.timeouts_mut().clock().run_time()),
             connected_at: None,
             round_trip_count: self.round_trip_count + 1 + usize::from(idle.is_none()),
@@ -98,7 +124,11 @@ impl RequestTable {
 
     /// Returns the size limit of the next message on `connection`.
     pub(crate) fn get_read_limit(&self, protocol: &impl Protocol, connection: ConnectionId) -> usize {
-        self.find_request(connection).map_or(0, |id| protocol.get_read_limit(id))
+        let get_limit = |id| match self.entries[&id].plain {
+            Some(_) => PLAIN_READ_LIMIT,
+            None => protocol.get_read_limit(id),
+        };
+        self.find_request(connection).map_or(0, get_limit)
     }
 
     fn find_entry(&mut self, connection: ConnectionId) -> Option<(RequestId, &mut Entry)> {
@@ -116,7 +146,7 @@ impl RequestTable {
         connection: Option<ConnectionId>,
         byte_count: usize,
     ) {
-        timeouts.clock_mut().record_read(byte_count);
+        self.record_read(timeouts, byte_count);
         let Some((_, state)) = connection.and_then(|connection| self.find_connection(connection)) else {
             return;
         };
@@ -134,6 +164,7 @@ impl RequestTable {
     pub(super) fn record_connect(&mut self, timeouts: &mut Timeouts, connection: ConnectionId) {
         if let Some((id, connection)) = self.find_connection(connection) {
             (connection.is_connected, connection.connected_at) = (true, Some(timeouts.clock().run_time()));
+            connection.active_at = timeouts.clock().now();
             timeouts.record_connect(id);
         }
     }
@@ -170,6 +201,8 @@ impl RequestTable {
             return self.actions.extend(unrequested.map(|connection| Action::Close { connection }));
         };
         (state.unconfirmed_byte_count, state.unconfirmed_read_count) = (0, 0);
+        state.active_at = protocol.timeouts_mut().clock().now();
+        let awaits_hello = std::mem::take(&mut state.awaits_hello);
         let (opened_at, connected_at, round_trip_count) =
             (state.opened_at.take(), state.connected_at, state.round_trip_count);
         self.round_trip_count = self.round_trip_count.max(round_trip_count);
@@ -188,9 +221,37 @@ impl RequestTable {
                 self.slow_handshake_count += 1;
             }
         }
-        self.answer_times.insert(connection.endpoint, protocol.timeouts_mut().clock().now());
-        protocol.accept_message(id, message);
-        if protocol.get_read_limit(id) == 0 {
+        let (endpoint, entry, timeouts) = (connection.endpoint, &self.entries[&id], protocol.timeouts_mut());
+        let (is_hello, is_plain) = (entry.is_hello(), entry.plain.is_some());
+        self.has_fallback_answer |= entry.uses_datagrams || entry.has_datagram_failure;
+        self.machines.entry(endpoint).or_default().answered_at = Some(timeouts.clock().now());
+        match awaits_hello.then(|| decode(message).ok()).flatten() {
+            Some(Response::Wait(status)) => {
+                self.record_status(timeouts, endpoint, &status);
+                self.record_ticket(timeouts, endpoint, status.ticket);
+                self.defer_request(timeouts, id);
+                return if is_hello {
+                    timeouts.record_answer(id)
+                };
+            }
+            Some(Response::Hello(status)) => {
+                self.record_status(timeouts, endpoint, &status);
+                self.record_admission(endpoint, timeouts.clock().elapsed());
+            }
+            // That is the response of release 0.4.0.
+            Some(Response::Pending(_)) => {
+                _ = self.machines.entry(endpoint).or_default().greeting.get_or_insert_default()
+            }
+            _ if is_hello => {}
+            _ if is_plain => self.record_plain_reply(timeouts, id, Carrier::Stream, message.to_vec()),
+            _ => protocol.accept_message(id, message),
+        }
+        let timeouts = protocol.timeouts_mut();
+        if is_hello {
+            timeouts.record_answer(id);
+        }
+        if if is_plain { !timeouts.is_open(id) } else { protocol.get_read_limit(id) == 0 } {
+            self.answer_count += 1;
             // Behind a load balancer, the newest connection is the one most likely to serve the newest claim.
             self.idle_connections.insert(0, connection);
             self.end_attempt(connection);

@@ -56,6 +56,7 @@ impl Protocol for Verifier {
         match part {
             Part::Update { header_limit, .. } => self.add_update(id, body, *header_limit),
             Part::Relay(_) => decode(body).map(|relayed| self.add_relayed_claims(id, &relayed)).is_ok(),
+            Part::Attest(_) => false,
             Part::Query(request) => self.add_body(id, request, body),
         }
     }
@@ -95,7 +96,7 @@ impl SyncState {
         Self {
             options,
             verifier,
-            table: RequestTable::new(generator.random(), budget, Allowance::SingleRequests),
+            table: RequestTable::new(generator.random(), [], budget, Allowance::SingleRequests),
             generator,
             first_download: None,
 
@@ -199,7 +200,7 @@ impl SyncState {
             Purpose::Relay => Some((Default::default(), parts)),
             _ => None,
         };
-        let form = DatagramForm { nonce: self.verifier.get_nonce(id), data };
+        let form = DatagramForm { nonce: Some(self.verifier.get_nonce(id)), data };
         let form = self.evidence().uses_datagrams(PeerIndex(endpoint.peer)).then_some(form);
         self.table.insert(self.verifier.timeouts(), id, endpoint, form);
         self.purposes.insert(id, (endpoint, purpose));

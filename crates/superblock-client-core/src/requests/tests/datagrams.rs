@@ -225,6 +225,7 @@ fn a_send_error_moves_only_the_sent_requests_of_its_machine_to_noise() {
 fn a_relay_request_is_sent_only_once() {
     for first_carrier in [Carrier::Datagram, Carrier::Stream] {
         let mut driver = Driver::new();
+        driver.obtain_cookie(MACHINE, 100);
         let id = driver
             .open_data_request(MACHINE, &[Part::Relay(RelayRequest { nonce: NONCE, peers: Vec::new() })]);
         let are_sent = [first_carrier, Carrier::Datagram, Carrier::Stream].map(|carrier| {

@@ -8,7 +8,7 @@ mod schedule;
 mod streams;
 
 use superblock_verifier::{ConnectionFailure, TimeLimit};
-use superblock_wire::datagram::{CHUNK_LENGTH, DatagramReply, DatagramRequest, Tag, split_body};
+use superblock_wire::datagram::{CHUNK_LENGTH, Cookie, DatagramReply, DatagramRequest, Tag, split_body};
 
 use super::*;
 
@@ -76,7 +76,7 @@ struct Driver {
 
 impl Driver {
     fn new() -> Self {
-        let table = RequestTable::new([1; 32], TrafficBudget::default(), Allowance::SingleRequests);
+        let table = RequestTable::new([1; 32], [], TrafficBudget::default(), Allowance::SingleRequests);
         let mut driver = Self { table, protocol: RecordingProtocol::default() };
         driver.advance_clock(1000);
         driver
@@ -119,13 +119,13 @@ impl Driver {
     }
 
     fn open_claim_request(&mut self, endpoint: Endpoint) -> RequestId {
-        self.open_request(endpoint, Some(DatagramForm { nonce: NONCE, data: None }))
+        self.open_request(endpoint, Some(DatagramForm { nonce: Some(NONCE), data: None }))
     }
 
     fn open_data_request(&mut self, endpoint: Endpoint, parts: &[Part]) -> RequestId {
         self.open_request(
             endpoint,
-            Some(DatagramForm { nonce: NONCE, data: Some((ShortHash::default(), parts.to_vec())) }),
+            Some(DatagramForm { nonce: Some(NONCE), data: Some((ShortHash::default(), parts.to_vec())) }),
         )
     }
 

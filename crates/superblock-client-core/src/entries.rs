@@ -1,0 +1,231 @@
+//! The search for an *entry*: a machine that has admitted the call. An entry is trusted for nothing.
+//!
+//! One hello goes to a random machine, and further ones only after silence. A long wait is the word of one machine, so up
+//! to three more are asked before the call sleeps or refuses.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use rand::{Rng, seq::SliceRandom};
+use superblock_verifier::{Endpoint, RequestId, Timeouts};
+
+use crate::{
+    requests::{PlainRequest, Protocol, RequestTable},
+    scheduler::{Need, Priority, Requester, SHORT_WAIT, Scheduler},
+    sync::CandidateList,
+};
+
+/// The listed entries that are asked before the peers, which thus follow soon even if every listed entry is hostile.
+const LISTED_ENTRY_LIMIT: usize = 3;
+/// The further hellos after a long wait. With 7 hostile entries of 24, all four are hostile in 0.3% of the calls.
+const SECOND_HELLO_COUNT: usize = 3;
+/// The part of its timeout that a call needs after its admission, or a quarter if that is less.
+const SERVICE_DURATION: Duration = Duration::from_secs(2);
+/// With this many unreachable machines and no answer, the cause is no overload.
+const UNREACHABLE_LIMIT: usize = 3;
+
+/// The state of the search. Its times are the driver's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Admitted(Endpoint),
+    /// Hellos are unanswered.
+    Pending,
+    /// The call has nothing to send until this time.
+    Queued {
+        due_time: Duration,
+    },
+    /// The earliest ticket is due at this time, which is too late for the deadline.
+    Overloaded {
+        due_time: Duration,
+    },
+    /// Every machine has been rejected.
+    Exhausted,
+}
+
+#[derive(Debug)]
+pub(crate) struct EntrySearch {
+    /// The index and the replica count of each node, in random order. A hostile node can always be the fastest, so speed never counts.
+    nodes: Vec<(usize, usize)>,
+    /// Counts the choices from a random start. It selects the replica too, so consecutive connects try both address families.
+    position: usize,
+    replica_offset: usize,
+    uses_datagrams: bool,
+    hello_ids: Vec<RequestId>,
+    /// The further hellos for the present tickets, and the due time of the earliest of those.
+    second_hello_count: usize,
+    due_time: Duration,
+    rejected_machines: BTreeSet<Endpoint>,
+}
+
+impl EntrySearch {
+    pub(crate) fn new(list: &CandidateList, uses_datagrams: bool, generator: &mut impl Rng) -> Self {
+        let first_entry = list.peers.len() + list.monitors.len();
+        let groups = [(first_entry, &list.entries, LISTED_ENTRY_LIMIT), (0, &list.peers, usize::MAX)];
+        let nodes = groups.into_iter().flat_map(|(first_index, candidates, limit)| {
+            let mut nodes =
+                Vec::from_iter((first_index..).zip(candidates.iter().map(|node| node.replica_count.max(1))));
+            nodes.shuffle(generator);
+            nodes.into_iter().take(limit)
+        });
+        Self {
+            nodes: nodes.collect(),
+            position: 0,
+            replica_offset: generator.random::<u16>().into(),
+            uses_datagrams,
+            hello_ids: Vec::new(),
+            second_hello_count: 0,
+            due_time: Duration::ZERO,
+            rejected_machines: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the machines that have admitted the call and are not rejected.
+    pub(crate) fn list_entries(
+        &self,
+        table: &RequestTable,
+        timeouts: &Timeouts,
+    ) -> impl Iterator<Item = Endpoint> {
+        let machines = table.machines().iter().filter(|(endpoint, machine)| {
+            machine.greeting.is_some()
+                && machine.get_due_time(timeouts.clock().elapsed()).is_none()
+                && !self.is_rejected(**endpoint)
+        });
+        machines.map(|(endpoint, _)| *endpoint)
+    }
+
+    /// Returns the earliest due time of the pending tickets of machines that are not rejected, and the start of that wait.
+    pub(crate) fn find_ticket(
+        &self,
+        table: &RequestTable,
+        timeouts: &Timeouts,
+    ) -> Option<(Duration, Duration)> {
+        let machines = table.machines().iter().filter(|(endpoint, _)| !self.is_rejected(**endpoint));
+        let now = timeouts.clock().elapsed();
+        machines.filter_map(|(_, machine)| Some((machine.get_due_time(now)?, machine.queued_at?))).min()
+    }
+
+    /// Stops using `endpoint` as an entry, and its ticket.
+    pub(crate) fn reject_entry(&mut self, endpoint: Endpoint) {
+        self.rejected_machines.insert(endpoint);
+    }
+
+    pub(crate) fn is_rejected(&self, endpoint: Endpoint) -> bool {
+        self.rejected_machines.contains(&endpoint)
+    }
+
+    /// Returns the next `count` machines for which `is_eligible` holds, of different nodes.
+    pub(crate) fn list_candidates(
+        &self,
+        count: usize,
+        is_eligible: impl Fn(Endpoint) -> bool,
+    ) -> Vec<Endpoint> {
+        let machines = (self.position..).take(self.nodes.len()).filter_map(|position| {
+            let (peer, replica_count) = self.nodes[position % self.nodes.len()];
+            let offsets = (self.replica_offset + position..).take(replica_count);
+            let mut machines = offsets.map(|offset| Endpoint { peer, replica: offset % replica_count });
+            machines.find(|endpoint| !self.is_rejected(*endpoint) && is_eligible(*endpoint))
+        });
+        machines.take(count).collect()
+    }
+
+    /// Makes the next candidates follow `endpoint`.
+    pub(crate) fn record_choice(&mut self, endpoint: Endpoint) {
+        let mut positions = (self.position..).take(self.nodes.len());
+        let position = positions.find(|position| self.nodes[position % self.nodes.len()].0 == endpoint.peer);
+        self.position = position.map_or(self.position, |position| position + 1);
+    }
+
+    /// Returns whether no machine has answered, and the hellos have failed as if the device had no network.
+    pub(crate) fn is_offline(&self, table: &RequestTable) -> bool {
+        let entries = self.hello_ids.iter().filter_map(|id| table.entries().get(id));
+        table.list_answering_machines().next().is_none()
+            && entries.filter(|entry| entry.is_unreachable).count() >= UNREACHABLE_LIMIT.min(self.nodes.len())
+    }
+
+    /// Sends the hellos that are due, unless the call has an entry. `deadline` is the driver's time at which the call ends.
+    pub(crate) fn seek_entry<R: Requester>(
+        &mut self,
+        requester: &mut R,
+        scheduler: &mut Scheduler,
+        deadline: Duration,
+    ) -> Admission {
+        let (table, protocol) = requester.split_mut();
+        let timeouts = protocol.timeouts_mut();
+        self.hello_ids.retain(|id| table.entries().contains_key(id));
+        let entry = self.list_entries(table, timeouts).next();
+        if let Some(endpoint) = entry {
+            self.cancel_hellos(requester);
+            return Admission::Admitted(endpoint);
+        }
+        let Some((due_time, queued_at)) = self.find_ticket(table, timeouts) else {
+            let is_pending = self.send_hellos(requester, scheduler, None) || !self.hello_ids.is_empty();
+            return if is_pending { Admission::Pending } else { Admission::Exhausted };
+        };
+        let now = timeouts.clock().elapsed();
+        scheduler.wake_at(timeouts.clock().now() + (due_time - now));
+        if std::mem::replace(&mut self.due_time, due_time) <= now {
+            self.second_hello_count = 0;
+            self.cancel_hellos(requester);
+        }
+        let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
+        // A machine can split a long wait into short ones.
+        let is_long = due_time - if self.second_hello_count == 0 { queued_at } else { now } > SHORT_WAIT;
+        let wait_limit = ((due_time - now) / 2).min(latest_time.saturating_sub(now));
+        if self.second_hello_count < SECOND_HELLO_COUNT
+            && (is_long || due_time > latest_time)
+            && self.send_hellos(requester, scheduler, Some(wait_limit))
+        {
+            return Admission::Pending;
+        }
+        let (table, protocol) = requester.split_mut();
+        let timeouts = protocol.timeouts_mut();
+        let late_times =
+            self.hello_ids.iter().map(|id| scheduler.find_late_time(table, timeouts, *id, Duration::ZERO));
+        if !scheduler.is_due(timeouts, late_times.max().unwrap_or_default()) {
+            return Admission::Pending;
+        }
+        self.cancel_hellos(requester);
+        if due_time > latest_time {
+            Admission::Overloaded { due_time }
+        } else {
+            Admission::Queued { due_time }
+        }
+    }
+
+    /// Returns whether a machine was left to ask.
+    fn send_hellos<R: Requester>(
+        &mut self,
+        requester: &mut R,
+        scheduler: &mut Scheduler,
+        wait_limit: Option<Duration>,
+    ) -> bool {
+        let (table, ids) = (&*requester.split_mut().0, self.hello_ids.clone());
+        let candidates = self.list_candidates(1, |endpoint| {
+            table.get_machine(endpoint).greeting.is_none()
+                && ids.iter().all(|id| table.entries()[id].endpoint != endpoint)
+        });
+        if candidates.is_empty() && wait_limit.is_some() {
+            return false;
+        }
+        let priority = if self.position == 0 { Priority::Normal } else { Priority::Fallback };
+        let need = Need { candidates: &candidates, ..Need::new(&ids, priority) };
+        scheduler.serve_need(requester, need, |requester, endpoint| {
+            self.record_choice(endpoint);
+            self.second_hello_count += usize::from(wait_limit.is_some());
+            let (table, protocol) = requester.split_mut();
+            let hello = PlainRequest::Hello { wait_limit };
+            *self.hello_ids.push_mut(table.insert_plain(
+                protocol.timeouts_mut(),
+                endpoint,
+                hello,
+                self.uses_datagrams,
+            ))
+        });
+        !candidates.is_empty()
+    }
+
+    /// Ends the open hellos. A late datagram still makes its sender an entry.
+    pub(crate) fn cancel_hellos(&mut self, requester: &mut impl Requester) {
+        let (table, protocol) = requester.split_mut();
+        self.hello_ids.drain(..).for_each(|id| table.cancel(protocol, id));
+    }
+}

@@ -1,0 +1,235 @@
+//! Cookies, tickets and hellos: what each machine has said about when it serves the client. None of it is authenticated.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use superblock_verifier::{Endpoint, RequestId, Timeouts};
+use superblock_wire::{
+    EntryStatus, MARKED_DETAILS_REQUEST, PublicKey, Request, StreamHello, Ticket,
+    datagram::{Cookie, MAXIMUM_WAIT},
+    decode, encode,
+    message::{MAXIMUM_BATCH_LENGTH, MAXIMUM_REQUEST_BYTES, ShortHash},
+};
+
+use super::RequestTable;
+
+/// How long a cookie is used. Release 0.4.0 accepts one for at least 30 s.
+const COOKIE_LIFETIME: Duration = Duration::from_secs(27);
+/// The same for a ticket, from its due time.
+const TICKET_LIFETIME: Duration = superblock_wire::datagram::TICKET_LIFETIME.saturating_sub(COOKIE_LIFETIME);
+/// The least second wait of one machine. It doubles with each further one, so that short waits cannot use up the budget.
+const MINIMUM_SECOND_WAIT: Duration = Duration::from_millis(100);
+
+/// A cookie with the driver's times between which it may be used.
+#[derive(Clone, Copy, Debug)]
+struct TimedCookie {
+    cookie: Cookie,
+    due_time: Duration,
+    expiry_time: Duration,
+    /// Whether it came with a wait, and the machine has answered no request with it yet.
+    is_unused_ticket: bool,
+}
+
+/// The admissions that busy nodes have given to one client, by key and replica. Its clones share them.
+///
+/// A ticket stays until it is used, so that a retry keeps its position in the queue. Any other cookie would link two calls,
+/// and ends with its own.
+#[derive(Clone, Debug, Default)]
+pub struct Tickets(Arc<Mutex<BTreeMap<(PublicKey, usize), TimedCookie>>>);
+
+impl Tickets {
+    fn lock_cookies(&self) -> MutexGuard<'_, BTreeMap<(PublicKey, usize), TimedCookie>> {
+        self.0.lock().expect("no holder of the lock can panic")
+    }
+
+    pub(super) fn remove_used_cookies(&self) {
+        self.lock_cookies().retain(|_, cookie| cookie.is_unused_ticket);
+    }
+
+    /// Removes all tickets. They are bound to the client's address, so a network change makes them invalid.
+    pub fn remove_all(&self) {
+        self.lock_cookies().clear();
+    }
+}
+
+/// The reply to a hello.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Greeting {
+    pub(crate) list_version: u64,
+    /// The machine's tip, if it is ready and has named one.
+    pub(crate) tip: Option<ShortHash>,
+    pub(crate) is_catching_up: bool,
+}
+
+/// What one machine has told the client.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Machine {
+    cookie: Option<TimedCookie>,
+    /// Whether its cookie is from an earlier state machine, and may be for another address.
+    is_inherited: bool,
+    wait_count: u32,
+    /// The driver's time of its first wait since it last answered a request that needs admission.
+    pub(crate) queued_at: Option<Duration>,
+    /// Set once it has answered a hello or given a ticket. The tip is removed by a wait.
+    pub(crate) greeting: Option<Greeting>,
+    /// Whether its last hello reply or claim said so, or it has given a ticket.
+    pub(crate) is_busy: bool,
+    pub(crate) has_datagram_answer: bool,
+    /// The link time of its last valid reply.
+    pub(crate) answered_at: Option<Duration>,
+}
+
+impl Machine {
+    pub(crate) fn get_cookie(&self) -> Option<Cookie> {
+        self.cookie.map(|own| own.cookie)
+    }
+
+    /// Returns the driver's time at which its ticket is due, if that is after `now`.
+    pub(crate) fn get_due_time(&self, now: Duration) -> Option<Duration> {
+        self.cookie.map(|own| own.due_time).filter(|time| *time > now)
+    }
+
+    pub(super) fn remove_expired_cookie(&mut self, now: Duration) {
+        self.cookie.take_if(|own| own.expiry_time <= now);
+    }
+
+    /// Returns false, and keeps the cookie, unless that is inherited.
+    pub(super) fn remove_inherited_cookie(&mut self) -> bool {
+        std::mem::take(&mut self.is_inherited) && self.cookie.take().is_some()
+    }
+
+    /// Takes the cookie of a claim, unless that would replace an admission. Returns whether it is the first.
+    pub(super) fn add_claim_cookie(&mut self, cookie: Cookie, now: Duration) -> bool {
+        let is_first = self.cookie.is_none();
+        if is_first || self.greeting.is_none() {
+            let expiry_time = now + COOKIE_LIFETIME;
+            self.cookie = Some(TimedCookie { cookie, due_time: now, expiry_time, is_unused_ticket: false });
+        }
+        is_first
+    }
+}
+
+/// Returns the first `message` of a connection with `hello` as its first request, unless it has no room for that.
+pub(super) fn insert_stream_hello(message: &[u8], hello: StreamHello) -> Option<Vec<u8>> {
+    let mut batch = decode(message).ok()?;
+    let (Request::Batch { requests, .. } | Request::SignedBatch { requests, .. }) = &mut batch else {
+        return None;
+    };
+    if requests.len() >= MAXIMUM_BATCH_LENGTH || *requests.first()? == MARKED_DETAILS_REQUEST {
+        return None;
+    }
+    requests.insert(0, encode(&hello.to_request()));
+    Some(encode(&batch)).filter(|message| message.len() <= MAXIMUM_REQUEST_BYTES)
+}
+
+impl RequestTable {
+    /// Takes the admissions of earlier state machines.
+    pub(super) fn inherit_tickets(&mut self) {
+        let start_time = self.budget.start_time;
+        let mut cookies = self.budget.tickets.lock_cookies();
+        cookies.retain(|_, own| own.expiry_time > start_time);
+        for (&(key, replica), own) in cookies.iter() {
+            let Some(peer) = self.keys.iter().position(|(other, count)| *other == key && replica < *count)
+            else {
+                continue;
+            };
+            let (due_time, expiry_time) =
+                (own.due_time.saturating_sub(start_time), own.expiry_time - start_time);
+            let machine = Machine {
+                cookie: Some(TimedCookie { due_time, expiry_time, ..*own }),
+                is_inherited: true,
+                queued_at: own.is_unused_ticket.then_some(Duration::ZERO),
+                greeting: Some(Greeting::default()),
+                is_busy: true,
+                ..Machine::default()
+            };
+            self.machines.insert(Endpoint { peer, replica }, machine);
+        }
+    }
+
+    /// Passes the cookie of `endpoint` on to later state machines.
+    fn share_cookie(&self, endpoint: Endpoint) {
+        if let Some((own, (key, _))) = self.machines[&endpoint].cookie.zip(self.keys.get(endpoint.peer)) {
+            let [due_time, expiry_time] =
+                [own.due_time, own.expiry_time].map(|time| self.budget.start_time.saturating_add(time));
+            let shared = TimedCookie { due_time, expiry_time, ..own };
+            self.budget.tickets.lock_cookies().insert((*key, endpoint.replica), shared);
+        }
+    }
+
+    /// Forgets the tickets that the client has not needed.
+    pub(crate) fn discard_unused_tickets(&self) {
+        self.budget.tickets.lock_cookies().retain(|_, own| !own.is_unused_ticket);
+    }
+
+    /// Records the reply of `endpoint` to a hello.
+    pub(super) fn record_status(
+        &mut self,
+        timeouts: &mut Timeouts,
+        endpoint: Endpoint,
+        status: &EntryStatus,
+    ) {
+        let (machine, now) = (self.machines.entry(endpoint).or_default(), timeouts.clock().elapsed());
+        let is_admitted = machine.greeting.is_some() && machine.cookie.is_some_and(|own| own.due_time <= now);
+        let (tip, is_catching_up) = (status.is_ready.then_some(status.tip), !status.is_ready);
+        machine.greeting = Some(Greeting { list_version: status.list_version, tip, is_catching_up });
+        machine.is_busy = status.is_busy;
+        if !is_admitted && status.ticket.wait_ms > 0 {
+            self.record_ticket(timeouts, endpoint, status.ticket);
+        } else if !is_admitted && status.ticket.cookie != Cookie::default() {
+            machine.cookie = None;
+            machine.add_claim_cookie(status.ticket.cookie, now);
+            if status.is_busy {
+                self.share_cookie(endpoint);
+            }
+        }
+    }
+
+    /// Holds the requests to `endpoint` that need admission until `ticket` is due, and discards the time that they have counted.
+    pub(super) fn record_ticket(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint, ticket: Ticket) {
+        let (machine, now) = (self.machines.entry(endpoint).or_default(), timeouts.clock().elapsed());
+        machine.wait_count += u32::from(machine.get_due_time(now).is_none());
+        let minimum_wait = match machine.wait_count.checked_sub(2) {
+            Some(exponent) => MINIMUM_SECOND_WAIT * (1 << exponent.min(6)),
+            None => Duration::from_millis(1),
+        };
+        let due_time = now + ticket.get_wait().clamp(minimum_wait, MAXIMUM_WAIT);
+        let expiry_time = due_time + TICKET_LIFETIME;
+        machine.cookie =
+            Some(TimedCookie { cookie: ticket.cookie, due_time, expiry_time, is_unused_ticket: true });
+        machine.queued_at.get_or_insert(now);
+        machine.greeting.get_or_insert_default().tip = None;
+        (machine.is_busy, machine.is_inherited) = (true, false);
+        self.share_cookie(endpoint);
+    }
+
+    /// Makes `id`, which has been answered with a ticket, an unsent request.
+    pub(super) fn defer_request(&mut self, timeouts: &mut Timeouts, id: RequestId) {
+        self.close_connection(timeouts, id);
+        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.has_partial_body()) {
+            (entry.flight_count, entry.first_attempt_at, entry.progress_at) = (0, None, None);
+            (entry.failed_attempt_count, entry.is_unreachable, entry.is_deferred) = (0, false, true);
+            entry.has_sent_part = false;
+        }
+        timeouts.restart_request(id);
+    }
+
+    /// Records that `endpoint` has answered a request that needs admission.
+    pub(super) fn record_admission(&mut self, endpoint: Endpoint, now: Duration) {
+        let machine = self.machines.entry(endpoint).or_default();
+        machine.is_inherited = false;
+        if let Some(own) = machine.cookie.as_mut().filter(|own| own.is_unused_ticket && own.due_time <= now) {
+            (own.is_unused_ticket, machine.queued_at) = (false, None);
+            self.share_cookie(endpoint);
+        }
+    }
+
+    /// Returns the driver's time until which the open request `id` waits for its machine's ticket.
+    pub(crate) fn get_due_time(&self, timeouts: &Timeouts, id: RequestId) -> Option<Duration> {
+        let entry = self.entries.get(&id).filter(|entry| entry.needs_admission)?;
+        self.get_machine(entry.endpoint).get_due_time(timeouts.clock().elapsed())
+    }
+}

@@ -1,0 +1,73 @@
+//! Requests that the table answers without a [`Protocol`](super::Protocol), and that never time out: hellos, and requests
+//! whose one reply the caller takes.
+
+use std::time::Duration;
+
+use superblock_verifier::{Endpoint, RequestId, TimeLimit, Timeouts};
+use superblock_wire::{
+    MAXIMUM_RELAYED_ATTESTATIONS_BYTES, Request, StreamHello, encode,
+    message::{ShortHash, encode_batch},
+};
+
+use super::{Carrier, DatagramForm, Part, RequestTable};
+
+/// The size limit of the response to a plain request.
+pub(super) const PLAIN_READ_LIMIT: usize = MAXIMUM_RELAYED_ATTESTATIONS_BYTES;
+
+#[derive(Clone, Debug)]
+pub(crate) enum PlainRequest {
+    /// Its reply updates the [`Machine`](super::Machine). With a `wait_limit`, a node that has a longer queue ignores its datagram.
+    Hello { wait_limit: Option<Duration> },
+    /// `message` travels over Noise, and `part` with its tip by datagram.
+    Data { message: Option<Request>, part: Option<(ShortHash, Part)> },
+}
+
+impl PlainRequest {
+    pub(super) fn encode_message(&self, hello: StreamHello) -> Option<Vec<u8>> {
+        match self {
+            Self::Hello { .. } => Some(encode(&hello.to_request())),
+            Self::Data { message, .. } => Some(encode_batch(None, &mut vec![encode(message.as_ref()?)])),
+        }
+    }
+}
+
+impl RequestTable {
+    /// Opens `request`, which travels only over Noise unless it `uses_datagrams`.
+    pub(crate) fn insert_plain(
+        &mut self,
+        timeouts: &mut Timeouts,
+        endpoint: Endpoint,
+        request: PlainRequest,
+        uses_datagrams: bool,
+    ) -> RequestId {
+        let form = match &request {
+            PlainRequest::Hello { .. } => Some(DatagramForm { nonce: None, data: None }),
+            PlainRequest::Data { part, .. } => {
+                part.clone().map(|(tip, part)| DatagramForm { nonce: None, data: Some((tip, vec![part])) })
+            }
+        };
+        let form = form.filter(|_| uses_datagrams);
+        let limit = TimeLimit { window: Duration::MAX, attempt_duration: Duration::MAX };
+        let id = timeouts.open_request(endpoint, limit, form.is_some());
+        let entry = self.insert_entry(timeouts, id, endpoint, form);
+        entry.needs_admission = matches!(request, PlainRequest::Data { .. });
+        entry.plain = Some(request);
+        id
+    }
+
+    pub(super) fn record_plain_reply(
+        &mut self,
+        timeouts: &mut Timeouts,
+        id: RequestId,
+        carrier: Carrier,
+        bytes: Vec<u8>,
+    ) {
+        self.plain_replies.insert(id, (carrier, bytes));
+        timeouts.record_answer(id);
+    }
+
+    /// Returns the unverified answer to `id`: the body of its part, or the response to its message.
+    pub(crate) fn take_plain_reply(&mut self, id: RequestId) -> Option<(Carrier, Vec<u8>)> {
+        self.plain_replies.remove(&id)
+    }
+}

@@ -1,0 +1,383 @@
+//! When each request of a call is sent, and by which carrier.
+//!
+//! In each step, a state machine passes all its [`Need`]s to [`Scheduler::serve_need`], the most urgent first. Five rules apply:
+//!
+//! 1. **Send when due.** A request leaves at once, or when its machine's ticket is due. So does the request for the rest of a partial answer.
+//! 2. **Hedge.** Once all requests of a need are late, it goes to its next candidates.
+//! 3. **Repeat.** Without candidates, the request with the fewest losses is repeated after a jittered, doubling timeout.
+//! 4. **Add a carrier** after three losses of a need, and after every third further one.
+//! 5. **Take each hedge and repeat from the call's [`Bucket`].** Answers refill it, and time does slowly. So a call that is not
+//!    answered sends about as much as one that is, and cannot sustain an overload.
+//!
+//! Only a [full attempt](attempt) has a fixed schedule and takes no token. A delay here never causes a timeout. See `journal/scheduler.md`.
+
+mod attempt;
+mod bucket;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use std::{collections::BTreeMap, time::Duration};
+
+pub(crate) use bucket::Bucket;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, Endpoint, RequestId, Timeouts};
+
+use crate::requests::{Carrier, Protocol, RequestTable};
+
+/// A ticket with at most this wait is no reason to ask another machine.
+pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(500);
+/// A busy node can keep a request queued for this long.
+pub(crate) const BUSY_DELAY: Duration = Duration::from_millis(500);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
+/// The losses of a need after which it tries the other carrier, and between those tries.
+const CARRIER_LOSS_COUNT: u32 = 3;
+/// The further tokens for the other carrier. The kernel repeats an unanswered SYN.
+const CARRIER_TOKEN_COUNT: u32 = 2;
+/// The first such connect is abandoned after this time, just before its next SYN. It doubles for each further one.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1950);
+const TOKENS_PER_ANSWER: u32 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// Each request gets a full attempt, so it can time out. Hedges take no token.
+    Timed,
+    /// The first transmission takes no token.
+    Normal,
+    /// It stands in for a request that has failed, so every transmission takes a token.
+    Fallback,
+    /// Each request is sent once, without a token.
+    Once,
+}
+
+/// Something that one answer of any of several machines provides.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Need<'a> {
+    /// Its open requests, the oldest first.
+    pub(crate) requests: &'a [RequestId],
+    /// The machines that its next hedge asks, all at once.
+    pub(crate) candidates: &'a [Endpoint],
+    pub(crate) priority: Priority,
+    /// How long a machine may take for it, beyond a round trip.
+    pub(crate) service_time: Duration,
+}
+
+/// A state machine with a table of requests.
+pub(crate) trait Requester {
+    type Protocol: Protocol;
+
+    fn split_mut(&mut self) -> (&mut RequestTable, &mut Self::Protocol);
+}
+
+/// What the client assumes about its link before any answer.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LinkProfile {
+    /// Whether a datagram has been answered on this network before. If not, the first loss adds the other carrier.
+    pub(crate) has_used_datagrams: bool,
+    /// Whether a request that has both carriers starts over Noise, until a datagram is answered.
+    pub(crate) defers_datagrams: bool,
+    /// The lower bound of the retransmission timeout, for a proxy.
+    pub(crate) minimum_timeout: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Schedule {
+    /// The transmissions since the last reply, and the link time of the next repeat.
+    send_count: u32,
+    repeat_time: Duration,
+    is_full_attempt: bool,
+    /// The link time at which its pending connect is abandoned.
+    connect_deadline: Option<Duration>,
+}
+
+/// The scheduler of one state machine. Its times are link times.
+#[derive(Debug)]
+pub(crate) struct Scheduler {
+    profile: LinkProfile,
+    schedules: BTreeMap<RequestId, Schedule>,
+    /// The answers of the table that have added tokens.
+    answer_count: u32,
+    abandoned_connect_count: u32,
+    wake_time: Duration,
+    /// Draws the jitter.
+    generator: StdRng,
+}
+
+impl<'a> Need<'a> {
+    /// Returns a need without candidates and service time.
+    pub(crate) fn new(requests: &'a [RequestId], priority: Priority) -> Self {
+        Self { requests, candidates: &[], priority, service_time: Duration::ZERO }
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn new(profile: LinkProfile, seed: [u8; 32]) -> Self {
+        Self {
+            profile,
+            schedules: BTreeMap::new(),
+            answer_count: 0,
+            abandoned_connect_count: 0,
+            wake_time: Duration::MAX,
+            generator: StdRng::from_seed(seed),
+        }
+    }
+
+    /// Sends what is due of `need`. `open_request` adds the request for a candidate to the table.
+    pub(crate) fn serve_need<R: Requester>(
+        &mut self,
+        requester: &mut R,
+        need: Need<'_>,
+        mut open_request: impl FnMut(&mut R, Endpoint) -> RequestId,
+    ) {
+        let (table, protocol) = requester.split_mut();
+        need.requests.iter().for_each(|id| self.continue_request(table, protocol, &need, *id));
+        let timeouts = protocol.timeouts_mut();
+        let late_times =
+            need.requests.iter().map(|id| self.find_late_time(table, timeouts, *id, need.service_time));
+        let late_time = late_times.max().unwrap_or_default();
+        if need.candidates.is_empty() {
+            return self.repeat_request(table, protocol, &need, late_time);
+        } else if !self.is_due(timeouts, late_time) {
+            return;
+        }
+        for &endpoint in need.candidates {
+            let (table, protocol) = requester.split_mut();
+            if !self.is_free(&need) && !self.take_token(table, protocol.timeouts_mut(), 0) {
+                return;
+            }
+            let id = open_request(requester, endpoint);
+            let (table, protocol) = requester.split_mut();
+            match need.priority {
+                Priority::Timed => self.continue_request(table, protocol, &need, id),
+                _ => self.send_request(table, protocol, &need, id),
+            }
+            self.wake_at(self.find_late_time(table, protocol.timeouts_mut(), id, need.service_time));
+        }
+    }
+
+    /// Like [`Self::serve_need`], for a need without candidates.
+    pub(crate) fn serve_requests(&mut self, requester: &mut impl Requester, need: Need<'_>) {
+        self.serve_need(requester, need, |_, endpoint| unreachable!("{endpoint:?} is no candidate"));
+    }
+
+    /// Ends a step. Returns the time of the next one.
+    pub(crate) fn finish_step(&mut self, requester: &mut impl Requester) -> Duration {
+        let (table, protocol) = requester.split_mut();
+        let timeouts = protocol.timeouts_mut();
+        self.credit_answers(table);
+        self.schedules.retain(|id, _| table.entries().contains_key(id));
+        for (id, schedule) in &mut self.schedules {
+            if schedule.connect_deadline.take_if(|time| *time <= timeouts.clock().now()).is_some() {
+                self.abandoned_connect_count += u32::from(table.abandon_connect(timeouts, *id));
+            }
+            self.wake_time = self.wake_time.min(schedule.connect_deadline.unwrap_or(Duration::MAX));
+        }
+        std::mem::replace(&mut self.wake_time, Duration::MAX)
+    }
+
+    /// Makes the next step start at `time` at the latest.
+    pub(crate) fn wake_at(&mut self, time: Duration) {
+        self.wake_time = self.wake_time.min(time);
+    }
+
+    /// Returns whether `time` has come. If not, a step starts then.
+    pub(crate) fn is_due(&mut self, timeouts: &Timeouts, time: Duration) -> bool {
+        let is_due = time <= timeouts.clock().now();
+        if !is_due {
+            self.wake_at(time);
+        }
+        is_due
+    }
+
+    /// Returns the time from which the open request `id` is late: never while it is unsent or has a short wait, and at once
+    /// after a failure or a long wait.
+    pub(crate) fn find_late_time(
+        &self,
+        table: &RequestTable,
+        timeouts: &Timeouts,
+        id: RequestId,
+        service_time: Duration,
+    ) -> Duration {
+        let entry = &table.entries()[&id];
+        if let Some(due_time) = table.get_due_time(timeouts, id) {
+            let queued_at = table.get_machine(entry.endpoint).queued_at.unwrap_or(due_time);
+            return if due_time - queued_at > SHORT_WAIT { Duration::ZERO } else { Duration::MAX };
+        } else if entry.has_failed() {
+            return Duration::ZERO;
+        }
+        let is_queued = entry.needs_admission && table.get_machine(entry.endpoint).is_busy;
+        let service_time = service_time + if is_queued { BUSY_DELAY } else { Duration::ZERO };
+        let timeout = table.get_retransmission_timeout().max(self.profile.minimum_timeout);
+        let stream_time = entry.get_stream_activity().map(|(time, is_connected)| match is_connected {
+            true => time + timeout + service_time,
+            false => time + timeout,
+        });
+        let datagram_time =
+            (entry.flight_count > 0).then(|| table.compute_loss_time(timeouts, id) + service_time);
+        stream_time.max(datagram_time).unwrap_or(Duration::MAX)
+    }
+
+    /// Rule 1, and the full attempt.
+    fn continue_request(
+        &mut self,
+        table: &mut RequestTable,
+        protocol: &mut impl Protocol,
+        need: &Need<'_>,
+        id: RequestId,
+    ) {
+        let (entry, timeouts) = (&table.entries()[&id], protocol.timeouts_mut());
+        let schedule = self.schedules.entry(id).or_default();
+        if entry.progress_at.is_some() || !entry.is_sent() {
+            schedule.send_count = 0;
+        }
+        // The timer of a request with three flights and a connection runs, so its datagrams must not be held back.
+        schedule.is_full_attempt = !timeouts.has_expired(id)
+            && (need.priority == Priority::Timed
+                || (schedule.is_full_attempt && entry.is_sent())
+                || (entry.flight_count >= ATTEMPT_DATAGRAM_COUNT
+                    && entry.has_connection()
+                    && entry.is_timed()));
+        if let Some(due_time) = table.get_due_time(timeouts, id) {
+            self.wake_at(timeouts.clock().now() + (due_time - timeouts.clock().elapsed()));
+        } else if schedule.is_full_attempt {
+            schedule.connect_deadline = None;
+            self.send_full_attempt(table, protocol, id);
+        } else if !entry.is_sent() {
+            if entry.is_deferred || self.is_free(need) || self.take_token(table, timeouts, 0) {
+                self.send_request(table, protocol, need, id);
+            }
+        } else if entry.progress_at.is_some()
+            && entry.uses_datagrams
+            && entry.can_repeat()
+            && self.is_due(timeouts, table.compute_loss_time(timeouts, id))
+        {
+            self.send_request(table, protocol, &Need { requests: &[], ..*need }, id);
+        }
+    }
+
+    fn send_full_attempt(&mut self, table: &mut RequestTable, protocol: &mut impl Protocol, id: RequestId) {
+        let carriers = [Carrier::Stream, Carrier::Datagram, Carrier::Stream];
+        for carrier in carriers {
+            let timeouts = protocol.timeouts_mut();
+            if attempt::find_due_time(table, timeouts, id, carrier)
+                .is_some_and(|time| time <= timeouts.clock().now())
+            {
+                table.send_with_allowance(protocol, id, carrier, table.select_attempt_allowance(id));
+            }
+        }
+        let timeouts = protocol.timeouts_mut();
+        let due_times =
+            carriers.into_iter().filter_map(|carrier| attempt::find_due_time(table, timeouts, id, carrier));
+        self.wake_at(due_times.min().unwrap_or(Duration::MAX));
+    }
+
+    /// Rule 3. A request that has timed out leaves half of the bucket to the others.
+    fn repeat_request(
+        &mut self,
+        table: &mut RequestTable,
+        protocol: &mut impl Protocol,
+        need: &Need<'_>,
+        late_time: Duration,
+    ) {
+        let timeouts = protocol.timeouts_mut();
+        let repeatable = need.requests.iter().copied().filter(|id| {
+            let entry = &table.entries()[id];
+            need.priority != Priority::Once
+                && !self.schedules[id].is_full_attempt
+                && entry.is_sent()
+                && entry.can_repeat()
+                && ((entry.uses_datagrams && !timeouts.has_expired(*id)) || !entry.has_connection())
+                && table.get_due_time(timeouts, *id).is_none()
+        });
+        let Some(id) = repeatable.min_by_key(|id| self.schedules[id].send_count) else { return };
+        let reserve = if timeouts.has_expired(id) { bucket::CAPACITY / 2 } else { 0 };
+        if self.is_due(timeouts, late_time.max(self.schedules[&id].repeat_time))
+            && self.take_token(table, timeouts, reserve)
+        {
+            self.send_request(table, protocol, need, id);
+            self.wake_at(self.schedules[&id].repeat_time);
+        }
+    }
+
+    /// Sends `id` by its usual carrier, and by the other one if rule 4 says so.
+    fn send_request(
+        &mut self,
+        table: &mut RequestTable,
+        protocol: &mut impl Protocol,
+        need: &Need<'_>,
+        id: RequestId,
+    ) {
+        let (entry, timeouts) = (&table.entries()[&id], protocol.timeouts_mut());
+        let now = timeouts.clock().now();
+        let uses_stream = table.prefers_stream(entry)
+            || timeouts.has_expired(id)
+            || (self.profile.defers_datagrams && !table.has_datagram_answer());
+        let (usual, other) = if uses_stream {
+            (Carrier::Stream, Carrier::Datagram)
+        } else {
+            (Carrier::Datagram, Carrier::Stream)
+        };
+        if entry.uses_datagrams && (entry.has_connection() && uses_stream || self.adds_carrier(table, need)) {
+            if other == Carrier::Stream && !entry.has_connection() {
+                table.budget().bucket.remove_tokens(get_client_time(table, timeouts), CARRIER_TOKEN_COUNT);
+                let timeout = CONNECT_TIMEOUT * (1 << (self.abandoned_connect_count / 2).min(3));
+                self.schedules.entry(id).or_default().connect_deadline = Some(now + timeout);
+            }
+            table.send(protocol, id, other);
+        }
+        table.send(protocol, id, usual);
+        let schedule = self.schedules.entry(id).or_default();
+        let timeout =
+            (table.get_retransmission_timeout() + need.service_time).max(self.profile.minimum_timeout);
+        let timeout = timeout.saturating_mul(1 << schedule.send_count.min(8)).min(LONGEST_TIMEOUT);
+        let jitter = if schedule.send_count == 0 { 1.0 } else { self.generator.random_range(0.75..1.25) };
+        (schedule.send_count, schedule.repeat_time) =
+            (schedule.send_count + 1, now + timeout.mul_f64(jitter));
+    }
+
+    /// Rule 4. A connect that is refused costs no node anything, and is replaced.
+    fn adds_carrier(&self, table: &RequestTable, need: &Need<'_>) -> bool {
+        let is_udp_proven = self.profile.has_used_datagrams || table.has_datagram_answer();
+        let first_count = if is_udp_proven { CARRIER_LOSS_COUNT } else { 1 };
+        self.count_losses(need).checked_sub(first_count).is_some_and(|count| {
+            count.is_multiple_of(CARRIER_LOSS_COUNT)
+                || need.requests.last().is_some_and(|id| table.entries()[id].is_unreachable)
+        })
+    }
+
+    fn count_losses(&self, need: &Need<'_>) -> u32 {
+        need.requests.iter().filter_map(|id| self.schedules.get(id)).map(|schedule| schedule.send_count).sum()
+    }
+
+    /// Returns whether the next first transmission for `need` takes no token.
+    fn is_free(&self, need: &Need<'_>) -> bool {
+        match need.priority {
+            Priority::Timed | Priority::Once => true,
+            Priority::Normal => self.count_losses(need) == 0,
+            Priority::Fallback => false,
+        }
+    }
+
+    /// Rule 5. If the bucket has no more than `reserve` tokens, returns false, and a step starts when it has.
+    fn take_token(&mut self, table: &RequestTable, timeouts: &Timeouts, reserve: u32) -> bool {
+        self.credit_answers(table);
+        let (bucket, time) = (&table.budget().bucket, get_client_time(table, timeouts));
+        let has_token =
+            self.is_due(timeouts, timeouts.clock().now() + bucket.compute_wait(time, reserve + 1));
+        if has_token {
+            bucket.remove_tokens(time, 1);
+        }
+        has_token
+    }
+
+    fn credit_answers(&mut self, table: &RequestTable) {
+        let new_count =
+            table.answer_count() - std::mem::replace(&mut self.answer_count, table.answer_count());
+        if new_count > 0 {
+            table.budget().bucket.add_tokens(TOKENS_PER_ANSWER * new_count);
+        }
+    }
+}
+
+fn get_client_time(table: &RequestTable, timeouts: &Timeouts) -> Duration {
+    table.budget().start_time + timeouts.clock().elapsed()
+}
