@@ -35,7 +35,7 @@ mod sync;
 mod token_bucket;
 
 pub use blocking::build_runtime;
-pub use clock::Clock;
+pub use clock::{Clock, sleep_aligned};
 pub use config::{MinerConfig, NodeConfig, PeerConfig};
 pub use data_files::replace_data_file;
 pub use events::{NodeEvent, TipState};

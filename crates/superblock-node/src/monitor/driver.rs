@@ -36,20 +36,21 @@ pub(crate) async fn run_monitor(
     let (mut ticks, mut snapshots) = (interval(TICK_INTERVAL), node.subscribe_snapshots());
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (mut list, mut probes, mut audits) = (Arc::<ActiveList>::default(), JoinSet::new(), JoinSet::new());
-    let mut was_ready = false;
+    let (mut lists, mut was_ready) = (node.peer_list().subscribe_active_list(), false);
+    lists.mark_changed();
     loop {
         let is_tick = tokio::select! {
-            _ = ticks.tick() => true,
+            Ok(()) = lists.changed() => {
+                list = lists.borrow_and_update().clone();
+                adopt_list(&node, &list, list.find_role(&local_key) == Some(Role::Monitor));
+                probes = prober.start_probes(local_key);
+                false
+            }
+            _ = ticks.tick(), if node.monitor().is_active() => true,
             Ok(()) = snapshots.changed(), if node.monitor().is_active() => false,
             Some(Err(error)) = probes.join_next() => std::panic::resume_unwind(error.into_panic()),
             Some(Err(error)) = audits.join_next() => std::panic::resume_unwind(error.into_panic()),
         };
-        let active_list = node.peer_list().get_active_list();
-        if !Arc::ptr_eq(&list, &active_list) {
-            list = active_list;
-            adopt_list(&node, &list, list.find_role(&local_key) == Some(Role::Monitor));
-            probes = prober.start_probes(local_key);
-        }
         let snapshot = node.load_snapshot();
         let Some((mut state, now)) = node.monitor().lock_state() else { continue };
         state.judge.update_chain(snapshot.prover(), now);

@@ -55,7 +55,7 @@ impl MarkFile {
     pub async fn save_changes(mut self) {
         let mut has_failed = false;
         loop {
-            tokio::time::sleep(SAVE_INTERVAL).await;
+            crate::sleep_aligned(SAVE_INTERVAL).await;
             let contents = Contents { peers: self.node.monitor().list_histories(), ..self.saved };
             if contents == self.saved {
                 continue;

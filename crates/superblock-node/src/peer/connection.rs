@@ -30,7 +30,7 @@ use super::{
     },
     relay::{PoolFeed, RelayState},
 };
-use crate::NodeHandle;
+use crate::{NodeHandle, sleep_aligned};
 
 /// The number of keepalive messages per timeout.
 const KEEPALIVE_COUNT: u32 = 4;
@@ -330,6 +330,9 @@ impl Exchange<'_> {
             let message_wait = (*self.last_message_time.lock(), "message");
             let (start_time, expected) = response_wait.map_or(message_wait, |wait| wait.min(message_wait));
             match self.timeout.checked_sub(start_time.elapsed()) {
+                Some(remaining) if remaining.as_secs() > 0 => {
+                    sleep_aligned(Duration::from_secs(remaining.as_secs())).await
+                }
                 Some(remaining) => sleep(remaining).await,
                 None => return Err(PeerError::Timeout { expected, timeout: self.timeout }),
             }

@@ -6,14 +6,14 @@ use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 use superblock_chain::ChainView;
 use superblock_wire::{PeerAddress, PublicKey};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::{
     Peer, PeerError,
     link::Link,
     protocol::{Announcement, Hello, Message, PeerRequest, PeerResponse},
 };
-use crate::{NodeHandle, readiness::TimeSample};
+use crate::{NodeHandle, clock::compute_aligned_deadline, readiness::TimeSample};
 
 /// The least time between two requests to a connected peer, and between two surveys.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -43,7 +43,7 @@ pub(super) async fn observe_peer(handle: &NodeHandle, peer: &Peer) -> Result<Inf
             record_response(handle, key, request_time, &peer.send_request(PeerRequest::TIME).await);
             peer.is_clock_pending.store(false, Relaxed);
             handle.progress().request_decision();
-            timeout(IDLE_SAMPLE_INTERVAL, handle.survey_requests().notified()).await.ok();
+            timeout_at(compute_aligned_deadline(IDLE_SAMPLE_INTERVAL), handle.survey_requests().notified()).await.ok();
             sleep_until(request_time + SAMPLE_INTERVAL).await;
         }
     };

@@ -2,7 +2,7 @@
 //!
 //! It uses connections of the client protocol, so the peer protocol has no message for it.
 
-use std::{collections::BTreeSet, error::Error, net::IpAddr, time::Duration};
+use std::{error::Error, net::IpAddr, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use rand::seq::IteratorRandom;
@@ -11,42 +11,43 @@ use superblock_net::transport::{self, ByteCounter, Connection};
 use superblock_wire::{
     PeerAddress, PeerListError, Request, Response, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
 };
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{AdoptListError, NodeHandle, blocking::run_blocking, peer::link::connect_from};
+use crate::{
+    AdoptListError, NodeHandle, blocking::run_blocking, clock::compute_aligned_deadline,
+    peer::link::connect_from,
+};
 
-const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two rounds is 1 s after each change of the list, and grows by 1 s with each full round up to this.
+const MAXIMUM_ROUND_INTERVAL_SECONDS: u64 = 10;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The nodes that are asked in the first round with a new version. Other rounds ask one.
-const NEW_VERSION_FANOUT: usize = 8;
-/// A version does not tell whether a list is named, or has its roles. Once in so many rounds, and in the first with a new
-/// version, the named list is offered or requested whatever the versions are.
+/// The nodes that are asked in the first round after a change of the list. Other rounds ask one.
+const NEW_LIST_FANOUT: usize = 8;
+/// A version does not tell whether a list is named, or has its roles. Once in so many rounds, and in the first after a
+/// change, the named list is offered or requested whatever the versions are.
 const FULL_ROUND_PERIOD: u64 = 5;
 
 type ExchangeResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Runs until the future is dropped.
 pub(crate) async fn exchange_lists(node: NodeHandle, source_ip: Option<IpAddr>) {
-    let (mut rounds, mut exchanges, mut last_version) =
-        (interval(ROUND_INTERVAL), FuturesUnordered::new(), None);
-    rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut round_count = 0;
+    let (mut lists, mut exchanges) = (node.peer_list().subscribe_active_list(), FuturesUnordered::new());
+    let (mut round_index, mut round_time) = (0, Instant::now());
     loop {
         tokio::select! {
             Some(()) = exchanges.next() => continue,
-            _ = rounds.tick() => {}
+            Ok(()) = lists.changed() => round_index = 0,
+            () = sleep_until(round_time), if node.peer_list().get_configured_publisher().is_some() => {}
         }
         if node.peer_list().get_configured_publisher().is_none() {
             continue;
         }
-        round_count += 1;
-        let version = Some(node.peer_list().get_version());
-        let is_new_version = std::mem::replace(&mut last_version, version) != version;
-        let fanout = if is_new_version { NEW_VERSION_FANOUT } else { 1 };
-        let is_full_round = is_new_version || round_count % FULL_ROUND_PERIOD == 0;
-        let outbound_peers = node.list_peers().into_iter().filter_map(|info| info.peer);
-        let addresses: BTreeSet<_> = outbound_peers.chain(node.subscribe_seeds().borrow().clone()).collect();
-        for address in addresses.into_iter().choose_multiple(&mut rand::rng(), fanout) {
+        let fanout = if round_index == 0 { NEW_LIST_FANOUT } else { 1 };
+        let is_full_round = round_index % FULL_ROUND_PERIOD == 0;
+        round_index += 1;
+        let interval_seconds = round_index.div_ceil(FULL_ROUND_PERIOD).min(MAXIMUM_ROUND_INTERVAL_SECONDS);
+        round_time = compute_aligned_deadline(Duration::from_secs(interval_seconds));
+        for address in choose_addresses(&node, fanout) {
             let node = &node;
             exchanges.push(async move {
                 let result =
@@ -57,6 +58,15 @@ pub(crate) async fn exchange_lists(node: NodeHandle, source_ip: Option<IpAddr>) 
             });
         }
     }
+}
+
+/// Returns up to `count` random seeds and outbound peers.
+fn choose_addresses(node: &NodeHandle, count: usize) -> Vec<PeerAddress> {
+    let outbound_peers = Vec::from_iter(node.list_peers().into_iter().filter_map(|info| info.peer));
+    let seeds = node.subscribe_seeds();
+    let seeds = seeds.borrow();
+    let addresses = seeds.iter().chain(outbound_peers.iter().filter(|peer| !seeds.contains(peer)));
+    addresses.choose_multiple(&mut rand::rng(), count).into_iter().cloned().collect()
 }
 
 async fn exchange_list(

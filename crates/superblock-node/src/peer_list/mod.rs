@@ -14,6 +14,7 @@ use superblock_wire::{
     MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PeerListError, PublicKey, Roles,
     SignedPeerList, SigningKey, count_peers,
 };
+use tokio::sync::watch;
 
 use crate::replace_data_file;
 
@@ -112,7 +113,7 @@ pub struct PeerListStore {
     /// The machines of the configuration, and the least version of a list that replaces them.
     configured: ArcSwap<(ActiveList, u64)>,
     /// The result of `configured` and `current`.
-    active: ArcSwap<ActiveList>,
+    active: watch::Sender<Arc<ActiveList>>,
     /// Makes the verification, the write and the publication one step.
     write_lock: Mutex<()>,
 }
@@ -157,18 +158,18 @@ impl PeerListStore {
         for addresses in [&mut roles.monitors, &mut roles.entries] {
             addresses.retain(|address| peers.iter().all(|peer| peer.key != address.key));
         }
-        self.active.store(Arc::new(ActiveList { peers, roles }));
+        self.active.send_replace(Arc::new(ActiveList { peers, roles }));
     }
 
-    /// Returns the peers and the roles. The network file's roles apply until a list states others. The pointer changes
-    /// with each list and each configuration.
-    pub(crate) fn get_active_list(&self) -> Arc<ActiveList> {
-        self.active.load_full()
+    /// Returns a receiver of the peers and the roles, which changes with each list, publisher and configuration. The network
+    /// file's roles apply until a list states others.
+    pub(crate) fn subscribe_active_list(&self) -> watch::Receiver<Arc<ActiveList>> {
+        self.active.subscribe()
     }
 
     /// Returns the peers that an up-to-date wallet draws from.
     pub(crate) fn get_peers(&self) -> Arc<Vec<PeerAddress>> {
-        self.active.load().peers.clone()
+        self.active.borrow().peers.clone()
     }
 
     /// Returns the peers of the signed list, or none without one.

@@ -5,20 +5,19 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{self, sleep_until};
 
 use super::{Problem, READINESS_LEASE, progress::TICK};
-use crate::chain_service::ChainService;
+use crate::{chain_service::ChainService, clock::compute_aligned_deadline};
 
 pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
     let (problems, progress) = (chain.handle.problems(), chain.handle.progress());
-    let (mut changes, mut ticks) = (problems.subscribe(), interval(TICK));
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut changes, mut tick_time) = (problems.subscribe(), time::Instant::now());
     loop {
         let mut renewal_times = None;
         tokio::select! {
             Ok(()) = changes.changed() => {}
-            _ = ticks.tick() => {
+            () = sleep_until(tick_time) => {
                 let is_deciding = progress.peer_network.idle_tick_count.load(Relaxed) == 0;
                 let stalls = [
                     ("a commit", &progress.commit),
@@ -31,6 +30,7 @@ pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
                 // The problem lasts until the next tick, while the node reads what its peers have announced.
                 let expiry = (progress.lease.is_expired())
                     .then(|| format!("readiness was not confirmed for {} s", READINESS_LEASE.as_secs()));
+                tick_time = if expiry.is_some() { time::Instant::now() + TICK } else { compute_aligned_deadline(TICK) };
                 renewal_times = (is_deciding && expiry.is_some()).then(|| (Instant::now(), SystemTime::now()));
                 problems.update_problem(Problem::ChainStalled, stalls.into_iter().flatten().next().or(expiry));
             }

@@ -109,6 +109,7 @@ impl DatagramService {
             });
             self.server.scheduler.queue_datagrams(requests, now);
         }
+        self.links.record_turn(&self.socket, datagram_count);
         has_unread
     }
 

@@ -46,7 +46,6 @@ use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle},
     task::JoinSet,
-    time::sleep,
 };
 
 use self::{
@@ -188,7 +187,7 @@ fn spawn_tasks(
 
 async fn maintain_tips(server: &Arc<Server>) {
     loop {
-        sleep(EXPIRY_INTERVAL).await;
+        crate::sleep_aligned(EXPIRY_INTERVAL).await;
         let server = server.clone();
         run_blocking(move || {
             let snapshot = server.node.load_snapshot();

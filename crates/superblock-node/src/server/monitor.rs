@@ -54,11 +54,12 @@ pub(super) async fn monitor_server(server: Arc<Server>, datagram_socket: OwnedFd
         [datagram_socket, listener].map(|socket| DropCounter { socket, total_count: 0 });
     loop {
         let start_time = Instant::now();
-        tokio::time::sleep(MONITOR_INTERVAL).await;
+        let deadline = crate::clock::compute_aligned_deadline(MONITOR_INTERVAL);
+        tokio::time::sleep_until(deadline).await;
         if server.starvation.is_starved(start_time) {
             server.node.report_starvation();
         }
-        let delay = start_time.elapsed().saturating_sub(MONITOR_INTERVAL + TIMER_TOLERANCE);
+        let delay = deadline.elapsed().saturating_sub(TIMER_TOLERANCE);
         server.metrics.record_events(Event::TimerDelay, delay.as_millis() as usize);
         operation.record_progress();
         server.metrics.record_events(Event::DroppedDatagram, datagram_drops.take_count());

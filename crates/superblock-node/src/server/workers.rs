@@ -150,9 +150,7 @@ impl Workers {
                     &Class::ALL
                 };
                 let has_unread = self.service.receive_datagrams(start_time);
-                if has_unread {
-                    server.socket_load.record_full_read();
-                }
+                server.socket_load.record_turn(has_unread);
                 self.run_jobs(classes, &server.starvation);
                 let has_backlog = server.scheduler.end_turn(classes);
                 if socket.flush_datagrams().is_pending() {

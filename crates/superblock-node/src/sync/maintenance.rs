@@ -10,7 +10,9 @@ use tokio::{
 };
 
 use super::{SyncContext, future_chains::restore_kept_chains, repair::repair_segments};
-use crate::{Problem, blocking::run_blocking, chain_service::ChainService, priority::run_on_idle_time};
+use crate::{
+    Problem, blocking::run_blocking, chain_service::ChainService, priority::run_on_idle_time, sleep_aligned,
+};
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,7 +34,7 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
     let (chain, merges) = (&context.chain, Notify::new());
     let merge_loop = async {
         loop {
-            sleep(MERGE_INTERVAL).await;
+            sleep_aligned(MERGE_INTERVAL).await;
             while run_job(chain, merge_segments).await == Some(true) {
                 merges.notify_one();
             }
@@ -50,7 +52,7 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
             Ok(chain.handle.pool().load_overflow_file(|| chain.store.view()))
         };
         loop {
-            sleep(POOL_INTERVAL).await;
+            sleep_aligned(POOL_INTERVAL).await;
             while run_job(chain, load_overflow_file).await == Some(true) {}
         }
     };
@@ -58,7 +60,7 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
         loop {
             let context = context.clone();
             run_blocking(move || restore_kept_chains(&context)).await;
-            sleep(FUTURE_CHAIN_INTERVAL).await;
+            sleep_aligned(FUTURE_CHAIN_INTERVAL).await;
         }
     };
     tokio::join!(
@@ -85,7 +87,7 @@ async fn repeat_job(
     job: fn(&ChainService) -> Result<(), StoreError>,
 ) {
     loop {
-        sleep(interval).await;
+        sleep_aligned(interval).await;
         run_job(chain, job).await;
     }
 }
@@ -159,7 +161,7 @@ async fn scrub_store(chain: &Arc<ChainService>) {
         if step.is_pass_complete {
             metrics.scrub_pass_count.inc();
             is_first_pass = false;
-            sleep(SCRUB_PAUSE).await;
+            sleep_aligned(SCRUB_PAUSE).await;
         }
     }
 }

@@ -50,7 +50,7 @@ pub(super) async fn repair_segments(context: &SyncContext, mut corrupt_heights: 
         tokio::select! {
             Some(file_name) = tasks.next() => drop(active_names.remove(&file_name)),
             Some(_) = corrupt_heights.recv() => {}
-            () = sleep(POLL_INTERVAL) => {}
+            () = crate::sleep_aligned(POLL_INTERVAL) => {}
         }
     }
 }

@@ -160,7 +160,7 @@ impl NodeLogging {
                 format!("a write to standard error has waited {seconds} s, and {dropped_count} log lines were dropped")
             });
             node.problems().update_problem(Problem::LogBlocked, message);
-            tokio::time::sleep(POLL_INTERVAL).await;
+            superblock_node::sleep_aligned(POLL_INTERVAL).await;
         }
     }
 

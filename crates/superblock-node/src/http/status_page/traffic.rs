@@ -6,7 +6,7 @@ use cpu_time::ProcessTime;
 use maud::{Markup, html};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::format::{format_count, format_duration, render_table};
 use crate::{
@@ -94,7 +94,7 @@ impl TrafficHistory {
     /// Samples the counters until the future is dropped.
     pub async fn record_samples(&self) {
         loop {
-            sleep(SAMPLE_INTERVAL).await;
+            crate::sleep_aligned(SAMPLE_INTERVAL).await;
             let mut samples = self.samples.lock();
             let (start, end) = (samples[samples.len() - 1], take_sample(&self.metrics, &self.pool_refusals));
             if is_overloaded(end.counts - start.counts) {

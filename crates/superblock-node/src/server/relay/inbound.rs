@@ -1,9 +1,12 @@
 //! Answers the requests of other relays.
 //!
-//! The first authenticated request from an address arrives on the clients' socket. The node then opens a *link*: a
-//! socket on the same port that is connected to that address, to which the kernel delivers all later requests.
+//! The first authenticated request from an address arrives on the clients' socket. The node then *registers* the address, and
+//! opens a *link*: a socket on the same port that is connected to that address, to which the kernel delivers all later requests.
+//!
+//! An idle link closes, but its registration remains. Requests that arrive on the clients' socket are still answered first,
+//! unless that overflows. So the first backlog there reopens the link of every registration. See `journal/large-lists.md`.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{cmp::Reverse, net::SocketAddr, sync::Arc};
 
 use parking_lot::Mutex;
 use superblock_wire::datagram::{DatagramResponder, MAXIMUM_DATAGRAM_SIZE, PeerRequest};
@@ -13,8 +16,9 @@ use tokio::{
     time::{Duration, Instant, timeout_at},
 };
 
-use super::rate_limit::RateLimit;
+use super::{peer::Peer, rate_limit::RateLimit};
 use crate::{
+    clock::compute_aligned_deadline,
     descriptors::get_relay_socket_limit,
     server::{
         Server,
@@ -23,20 +27,54 @@ use crate::{
     },
 };
 
-/// The links of one key. One more replaces the least recently used.
+/// The registrations of one key. One more replaces the least recently used.
 const MAXIMUM_LINK_COUNT: usize = 16;
-/// A link closes this long after its last authenticated request.
-pub(super) const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A registration ends this long after its last authenticated request. Probes renew those of 3,600 machines.
+pub(super) const REGISTRATION_LIFETIME: Duration = Duration::from_secs(3600);
+/// A link closes this long after its last authenticated request and the last backlog.
+const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The datagrams in one turn that count as a backlog. The smallest default buffer holds three times as many.
+const BACKLOG_DATAGRAM_COUNT: usize = 32;
+/// The least time between two scans for closed links.
+pub(super) const REOPENING_INTERVAL: Duration = Duration::from_secs(5);
 
-struct Link {
-    address: SocketAddr,
-    expiry_time: Arc<Mutex<Instant>>,
-    _reader: JoinSet<()>,
+struct Deadlines {
+    registration: Instant,
+    link: Instant,
 }
 
-/// The links of one key. Dropping it closes them.
+impl Deadlines {
+    /// Returns those after a request at this time.
+    fn new() -> Self {
+        let registration = Instant::now() + REGISTRATION_LIFETIME;
+        Self { registration, link: compute_aligned_deadline(LINK_IDLE_TIMEOUT) }
+    }
+}
+
+struct Registration {
+    path: ReplyPath,
+    deadlines: Arc<Mutex<Deadlines>>,
+    /// The task that owns the link, until that closes.
+    reader: JoinSet<()>,
+}
+
+impl Registration {
+    fn has_link(&mut self) -> bool {
+        self.reader.try_join_next();
+        !self.reader.is_empty()
+    }
+}
+
+/// The registrations of one key. Dropping it closes their links.
 #[derive(Default)]
-pub(super) struct LinkSet(Vec<Link>);
+pub(super) struct LinkSet(Vec<Registration>);
+
+impl LinkSet {
+    fn remove_expired(&mut self, now: Instant) -> &mut Vec<Registration> {
+        self.0.retain(|registration| now < registration.deadlines.lock().registration);
+        &mut self.0
+    }
+}
 
 #[derive(Clone)]
 pub(in crate::server) struct InboundLinks {
@@ -57,27 +95,64 @@ impl InboundLinks {
     ) -> Option<()> {
         let request = PeerRequest::decode(datagram)?;
         let (directory, now) = (self.server.relay.directory.load(), Instant::now());
-        let peer = directory.find_peer(&request.sender).filter(|peer| {
-            self.responder.verify_cookie(request.cookie, path.client, self.start_time.elapsed())
-                && peer.get_authenticator(&self.server).verify_request(&request)
-        })?;
-        let links = &mut peer.inbound_links.lock().0;
-        links.retain(|link| now < *link.expiry_time.lock());
-        if links.iter().any(|link| link.address == path.client) || !peer.inbound_limit.take_token(now) {
+        let peer = directory.find_peer(&request.sender)?;
+        let links = &mut *peer.inbound_links.lock();
+        let registrations = links.remove_expired(now);
+        let index = registrations.iter().position(|registration| registration.path.client == path.client);
+        let can_open = match index {
+            Some(index) => !registrations[index].has_link(),
+            None => self.responder.verify_cookie(request.cookie, path.client, self.start_time.elapsed()),
+        };
+        if !can_open
+            || !peer.get_authenticator(&self.server).verify_request(&request)
+            || !peer.inbound_limit.take_token(now)
+        {
             return None;
         }
+        index.map(|index| registrations.swap_remove(index));
         let link_limit = MAXIMUM_LINK_COUNT.min(get_relay_socket_limit() / directory.get_peers().len());
-        links.sort_by_cached_key(|link| std::cmp::Reverse(*link.expiry_time.lock()));
-        links.truncate(link_limit.checked_sub(1)?);
+        registrations.sort_by_cached_key(|registration| Reverse(registration.deadlines.lock().registration));
+        registrations.truncate(link_limit.checked_sub(1)?);
+        let deadlines = Arc::new(Mutex::new(Deadlines::new()));
+        let mut registration = Registration { path, deadlines, reader: JoinSet::new() };
+        let result = self.start_reader(socket, peer, &mut registration, Some(request));
+        registrations.push(registration);
+        result
+    }
+
+    /// Records that a turn has read `datagram_count` datagrams from `socket`. After a backlog, every registration has a link.
+    pub(in crate::server) fn record_turn(&self, socket: &DatagramSocket, datagram_count: usize) {
+        let relay = &self.server.relay;
+        if datagram_count < BACKLOG_DATAGRAM_COUNT || !relay.reopening_limit.lock().take_token(Instant::now())
+        {
+            return;
+        }
+        let link_deadline = compute_aligned_deadline(LINK_IDLE_TIMEOUT);
+        for peer in relay.directory.load().get_peers() {
+            for registration in peer.inbound_links.lock().remove_expired(Instant::now()) {
+                registration.deadlines.lock().link = link_deadline;
+                if !registration.has_link() {
+                    self.start_reader(socket, peer, registration, None);
+                }
+            }
+        }
+    }
+
+    /// Opens the link of `registration`, which first answers `request`. Returns `None` if the socket cannot be opened.
+    fn start_reader(
+        &self,
+        socket: &DatagramSocket,
+        peer: &Peer,
+        registration: &mut Registration,
+        request: Option<PeerRequest>,
+    ) -> Option<()> {
+        let Registration { path, deadlines, reader } = registration;
         let socket = socket
-            .open_connected_socket(path)
+            .open_connected_socket(*path)
             .inspect_err(|error| tracing::debug!(address = %path.client, %error, "cannot open a relay link"))
             .ok()?;
-        let expiry_time = Arc::new(Mutex::new(now + LINK_IDLE_TIMEOUT));
-        let reader =
-            self.clone().serve_link(socket, request, peer.inbound_limit.clone(), expiry_time.clone());
+        reader.spawn(self.clone().serve_link(socket, request, peer.inbound_limit.clone(), deadlines.clone()));
         self.server.metrics.relay().link_count.inc();
-        links.push(Link { address: path.client, expiry_time, _reader: JoinSet::from_iter([reader]) });
         Some(())
     }
 
@@ -101,19 +176,22 @@ impl InboundLinks {
     async fn serve_link(
         self,
         socket: UdpSocket,
-        first_request: PeerRequest,
+        mut request: Option<PeerRequest>,
         limit: Arc<RateLimit>,
-        expiry_time: Arc<Mutex<Instant>>,
+        deadlines: Arc<Mutex<Deadlines>>,
     ) {
         let Ok(address) = socket.peer_addr() else { return };
-        let (mut request, mut buffer) = (Some(first_request), [0; MAXIMUM_DATAGRAM_SIZE]);
+        let mut buffer = [0; MAXIMUM_DATAGRAM_SIZE];
         loop {
-            if let Some(request) = request {
-                *expiry_time.lock() = Instant::now() + LINK_IDLE_TIMEOUT;
+            if let Some(request) = request.take() {
+                *deadlines.lock() = Deadlines::new();
                 socket.send(&self.build_reply(address, &request)).await.ok();
             }
-            let deadline = *expiry_time.lock();
-            let Ok(result) = timeout_at(deadline, socket.recv(&mut buffer)).await else { return };
+            let deadline = deadlines.lock().link;
+            if Instant::now() >= deadline {
+                return;
+            }
+            let Ok(result) = timeout_at(deadline, socket.recv(&mut buffer)).await else { continue };
             limit.wait_for_token().await;
             request = result.ok().and_then(|length| PeerRequest::decode(&buffer[..length]));
             request = request.filter(|request| self.verify_request(request));

@@ -23,7 +23,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Statement, inbound::LINK_IDLE_TIMEOUT, rate_limit::RateLimit, socket_pool::SocketPool};
+use super::{Statement, inbound::REGISTRATION_LIFETIME, rate_limit::RateLimit, socket_pool::SocketPool};
 
 /// The retransmission timeout before the first answer.
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(80);
@@ -31,7 +31,7 @@ const INITIAL_TIMEOUT: Duration = Duration::from_millis(80);
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(20);
 /// Machines with this many consecutive timeouts are asked in turn.
 const MAXIMUM_TIMEOUT_COUNT: u8 = 2;
-/// A socket closes this long after its last request. So probes keep 30 open, and none closes with a shorter list.
+/// A socket closes this long after its last request.
 const SOCKET_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 type ReplySenders = Mutex<HashMap<Tag, oneshot::Sender<(Statement, Cookie)>>>;
@@ -106,12 +106,15 @@ impl Machine {
             open_socket.send_time = now;
             return Ok(open_socket.socket.clone());
         }
-        // Without a recent answer the port has no link to preserve, and may be the cause of the silence.
-        let may_have_link = self.state.lock().answer_time.is_some_and(|time| now < time + LINK_IDLE_TIMEOUT);
+        // Without a recent answer the port has no registration to preserve, and may be the cause of the silence.
+        let may_be_registered =
+            self.state.lock().answer_time.is_some_and(|time| now < time + REGISTRATION_LIFETIME);
         let permit = self.pool.acquire_permit()?;
         let socket = match slot.last_socket.upgrade() {
             Some(socket) => socket,
-            None => Arc::new(self.pool.connect_socket(self.address, slot.port.filter(|_| may_have_link))?),
+            None => {
+                Arc::new(self.pool.connect_socket(self.address, slot.port.filter(|_| may_be_registered))?)
+            }
         };
         let reader = self.start_reader(slot, &socket);
         slot.open_socket =
@@ -186,6 +189,10 @@ impl Machine {
         self.state.lock().request_time = Some(Instant::now());
     }
 
+    pub(super) fn get_cookie(&self) -> Cookie {
+        self.state.lock().cookie
+    }
+
     pub(super) fn get_request_time(&self) -> Option<Instant> {
         self.state.lock().request_time
     }
@@ -213,7 +220,7 @@ impl Machine {
         let (sender, receiver) = oneshot::channel();
         self.reply_senders.lock().retain(|_, sender| !sender.is_closed());
         self.reply_senders.lock().insert(tag, sender);
-        let request = authenticator.create_request(subject, tag, nonce, self.state.lock().cookie);
+        let request = authenticator.create_request(subject, tag, nonce, self.get_cookie());
         if let Err(error) = self.send_datagram(&request.encode()).await {
             self.pool.report_failure(self.address, &error);
         }

@@ -10,7 +10,7 @@ mod listed_machine;
 mod machine;
 mod metrics;
 mod peer;
-mod probe_cursor;
+mod probes;
 mod queue;
 mod rate_limit;
 mod socket_pool;
@@ -52,7 +52,7 @@ use super::{
     datagram_socket::ReplyPath,
     scheduler::{DeferredReply, Scheduler},
 };
-use crate::descriptors::get_relay_socket_limit;
+use crate::{descriptors::get_relay_socket_limit, token_bucket::TokenBucket};
 
 /// Where an [`Answer`] goes.
 enum Recipient {
@@ -74,6 +74,8 @@ pub(super) struct Relay {
     queue: Mutex<RequestQueue<QueuedRequest>>,
     /// Notified when `queue` gets its first request, and when it has a full batch.
     queue_changes: Notify,
+    /// Limits the scans of [`InboundLinks::record_turn`].
+    reopening_limit: Mutex<TokenBucket>,
 }
 
 impl Relay {
@@ -83,6 +85,7 @@ impl Relay {
             directory: ArcSwap::default(),
             queue: Mutex::default(),
             queue_changes: Notify::new(),
+            reopening_limit: Mutex::new(TokenBucket::new(inbound::REOPENING_INTERVAL, 1)),
         }
     }
 

@@ -15,15 +15,15 @@ use superblock_wire::{
     datagram::{Nonce, PeerAuthenticator, Subject},
 };
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout_at},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use super::{
     Relay, Statement, inbound::LinkSet, machine::Machine, rate_limit::RateLimit, socket_pool::SocketPool,
 };
-use crate::{peer_list::Role, server::Server};
+use crate::{peer_list::Role, server::Server, sleep_aligned};
 
 /// The least time before the first retransmission. It doubles with each one.
 const MINIMUM_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -48,6 +48,8 @@ pub(super) struct Peer {
 
 struct ResolvedMachines {
     by_address: Vec<watch::Receiver<Vec<Arc<Machine>>>>,
+    /// Notified when `by_address` is read.
+    uses: Arc<Notify>,
     _resolvers: JoinSet<()>,
 }
 
@@ -118,13 +120,18 @@ impl Peer {
     /// Starts to resolve the addresses, unless that has been done.
     pub(super) fn start_resolvers(&self, relay: &Relay) {
         self.machines.get_or_init(|| {
-            let mut resolvers = JoinSet::new();
+            let (mut resolvers, uses) = (JoinSet::new(), Arc::new(Notify::new()));
             let by_address = self.addresses.iter().filter(|_| self.signing_key.is_some()).map(|address| {
                 let (sender, receiver) = watch::channel(Vec::new());
-                resolvers.spawn(resolve_machines(address.clone(), relay.socket_pool.clone(), sender));
+                resolvers.spawn(resolve_machines(
+                    address.clone(),
+                    relay.socket_pool.clone(),
+                    sender,
+                    uses.clone(),
+                ));
                 receiver
             });
-            ResolvedMachines { by_address: by_address.collect(), _resolvers: resolvers }
+            ResolvedMachines { by_address: by_address.collect(), uses, _resolvers: resolvers }
         });
     }
 
@@ -158,6 +165,7 @@ impl Peer {
     pub(super) fn list_machines(&self) -> impl Iterator<Item = Arc<Machine>> {
         self.machines
             .get()
+            .inspect(|machines| machines.uses.notify_waiters())
             .into_iter()
             .flat_map(|machines| &machines.by_address)
             .flat_map(|machines| machines.borrow().clone())
@@ -260,11 +268,13 @@ fn find_signing_key(addresses: &[PeerAddress]) -> Option<SigningKey> {
     addresses.iter().find_map(|address| address.signing_key)
 }
 
-/// Keeps one machine for each IP address of `address`. A failed lookup keeps the previous ones.
+/// Keeps one machine for each IP address of `address`. A failed lookup keeps the previous ones. A lookup is
+/// repeated only after one of `uses`, so that an idle node's lookups do not grow with the list.
 async fn resolve_machines(
     address: PeerAddress,
     pool: Arc<SocketPool>,
     machines: watch::Sender<Vec<Arc<Machine>>>,
+    uses: Arc<Notify>,
 ) {
     let get_or_create_machine = |target| {
         let existing = machines.borrow().iter().find(|machine| machine.address == target).cloned();
@@ -278,6 +288,7 @@ async fn resolve_machines(
             machines.send_replace(targets.into_iter().map(get_or_create_machine).collect());
             delay = RESOLUTION_INTERVAL;
         }
-        sleep(delay).await;
+        sleep_aligned(delay).await;
+        uses.notified().await;
     }
 }

@@ -36,6 +36,8 @@ const FULL_READ_LIMIT: usize = 3;
 #[derive(Default)]
 pub(super) struct SocketLoad {
     full_reads: Notify,
+    /// Notified by each turn and each accept.
+    activity: Notify,
     /// By [`PacketKind`], the invalid datagrams and the accepted connections.
     packet_counts: [Mutex<HashMap<IpAddr, u64>>; 3],
     priority_counts: Mutex<HashMap<IpAddr, u64>>,
@@ -43,12 +45,16 @@ pub(super) struct SocketLoad {
 }
 
 impl SocketLoad {
-    /// Records a turn that left datagrams in the UDP socket.
-    pub(super) fn record_full_read(&self) {
-        self.full_reads.notify_one();
+    /// Records a turn. If it `has_unread`, it left datagrams in the UDP socket.
+    pub(super) fn record_turn(&self, has_unread: bool) {
+        self.activity.notify_one();
+        if has_unread {
+            self.full_reads.notify_one();
+        }
     }
 
     pub(super) fn record_accept(&self, source: IpAddr) {
+        self.activity.notify_one();
         self.record_packet(PacketKind::Syn, source);
     }
 
@@ -85,6 +91,12 @@ pub(super) async fn shed_load(server: Arc<Server>, datagram_socket: OwnedFd, lis
     let mut udp_filters = [PacketKind::Claim, PacketKind::Data].map(SourceFilter::new);
     let (mut tcp_filters, mut start_time) = ([SourceFilter::new(PacketKind::Syn)], Instant::now());
     loop {
+        if !udp_filters.iter().chain(&tcp_filters).any(SourceFilter::is_active)
+            && !scheduler.has_job(&Class::ALL)
+        {
+            socket_load.activity.notified().await;
+            start_time = Instant::now();
+        }
         timeout(FILTER_INTERVAL, socket_load.wait_for_full_reads()).await.ok();
         let now = Instant::now();
         let duration = now - std::mem::replace(&mut start_time, now);
