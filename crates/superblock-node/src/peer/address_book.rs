@@ -30,6 +30,8 @@ const MAXIMUM_SCAN_LENGTH: usize = 64;
 /// Failed seeds get 32 dials per second in total, and so do failed discovered addresses.
 const RETRY_INTERVAL: Duration = Duration::from_micros(31_250);
 const RETRY_BURST_COUNT: u32 = 128;
+/// The retries that share one wake-up at that rate.
+const RETRY_BATCH_LENGTH: u32 = 8;
 
 #[derive(Default)]
 struct Entry {
@@ -79,6 +81,8 @@ pub(super) struct AddressBook {
     sources: HashMap<Source, AddressQueue>,
     /// For discovered addresses and for seeds.
     retry_limits: [TokenBucket; 2],
+    /// The earliest time at which an address that a choice has skipped may be dialed.
+    pub retry_time: Option<Instant>,
 }
 
 impl AddressBook {
@@ -89,6 +93,7 @@ impl AddressBook {
             seeds: AddressQueue::new(),
             sources: HashMap::new(),
             retry_limits: [TokenBucket::new(RETRY_INTERVAL, RETRY_BURST_COUNT); 2],
+            retry_time: None,
         };
         book.replace_seeds(seeds);
         book
@@ -167,8 +172,7 @@ impl AddressBook {
 
     /// Returns whether there are seeds, and the last attempt or connection of each has failed.
     pub fn have_all_seeds_failed(&self) -> bool {
-        !self.seeds.is_empty()
-            && self.entries.values().all(|entry| entry.source.is_some() || entry.failure_count > 0)
+        !self.seeds.is_empty() && self.seeds.iter().all(|seed| self.entries[seed].failure_count > 0)
     }
 
     /// A full book evicts from its largest source, so one source cannot displace the others' addresses.
@@ -236,13 +240,18 @@ impl AddressBook {
         is_eligible: impl Fn(&PeerAddress) -> bool,
     ) -> Option<PeerAddress> {
         let (entries, retry_limit) = (&self.entries, &mut self.retry_limits[usize::from(is_seed)]);
+        let mut record_retry =
+            |time: Instant| self.retry_time = self.retry_time.into_iter().chain([time]).min();
         let mut take_address = |queue: &mut AddressQueue| {
             for _ in 0..queue.len().min(MAXIMUM_SCAN_LENGTH) {
                 let entry = &entries[&queue[0]];
                 let backoff = (INITIAL_BACKOFF * (1 << entry.failure_count.min(16))).min(maximum_backoff);
-                let is_chosen = entry.last_failure_time.is_none_or(|time| now >= time + backoff)
-                    && is_eligible(&queue[0]);
+                let retry_time =
+                    entry.last_failure_time.map(|time| time + backoff).filter(|time| now < *time);
+                retry_time.map(&mut record_retry);
+                let is_chosen = retry_time.is_none() && is_eligible(&queue[0]);
                 if is_chosen && entry.failure_count > 0 && !retry_limit.take_token(now) {
+                    record_retry(now + RETRY_BATCH_LENGTH * RETRY_INTERVAL);
                     return None;
                 }
                 queue.rotate_left(1);
@@ -450,6 +459,7 @@ mod tests {
             book.record_disconnection(&discovered, false, now);
         }
         assert_eq!(book.choose_address(true, now + backoff / 2, backoff, |_| true), None);
+        assert_eq!(book.retry_time, Some(now + backoff));
         assert_eq!(book.choose_address(true, now + backoff, backoff, |_| true), Some(seed));
         assert_eq!(book.choose_address(false, now + backoff, backoff, |_| true), None);
     }

@@ -14,7 +14,7 @@ use superblock_wire::PeerAddress;
 use tokio::{
     sync::{mpsc, watch},
     task::{AbortHandle, JoinError, JoinSet},
-    time::{Instant, sleep},
+    time::{Instant, sleep_until},
 };
 
 use super::{
@@ -34,14 +34,14 @@ use super::{
 };
 use crate::{
     NodeConfig, PeerConfig,
+    clock::compute_aligned_deadline,
     descriptors::fit_reserved_count,
     readiness::{ChainEvent, ReadinessMonitor},
     sync::{SyncContext, follow_peer},
 };
 
-/// The time between evaluations of timers while the node is syncing, and while it is ready.
-const SYNCING_TICK: Duration = Duration::from_millis(25);
-const READY_TICK: Duration = Duration::from_millis(250);
+/// The longest time between two attempts to begin a dial.
+const MAXIMUM_DIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection that lasted this long resets its address's backoff.
 const STABLE_DURATION: Duration = Duration::from_secs(30);
 /// How often the known peers return to the address book, from which failures remove them.
@@ -146,10 +146,9 @@ impl PeerNetwork {
         loop {
             operation.record_progress();
             let peers = self.list_peers();
-            self.begin_dials(&peers);
+            let dial_deadline = self.begin_dials(&peers);
             self.remembered_peers.update_peers(&peers, Instant::now());
-            let tick =
-                if self.update_status(&peers) == SyncStatus::Ready { READY_TICK } else { SYNCING_TICK };
+            self.update_status(&peers);
             drop(peers);
             tokio::select! {
                 () = self.monitor.wait_for_change() => {}
@@ -165,7 +164,7 @@ impl PeerNetwork {
                     Err(Ok(panic)) => std::panic::resume_unwind(panic),
                     Err(Err(_)) => {}
                 },
-                () = sleep(tick) => {}
+                () = sleep_until(dial_deadline) => {}
             }
         }
     }
@@ -174,11 +173,14 @@ impl PeerNetwork {
         self.context.chain.handle.list_connections()
     }
 
-    fn begin_dials(&mut self, peers: &[Arc<Peer>]) {
+    /// Returns the time of the next call, unless an event precedes it.
+    fn begin_dials(&mut self, peers: &[Arc<Peer>]) -> Instant {
         self.add_known_peers(peers);
-        while let Some(address) = self.selector.begin_dial(peers, Instant::now()) {
+        let (now, latest_time) = (Instant::now(), compute_aligned_deadline(MAXIMUM_DIAL_INTERVAL));
+        while let Some(address) = self.selector.begin_dial(peers, now) {
             self.open_outbound(address);
         }
+        self.selector.take_dial_deadline(now).map_or(latest_time, |time| time.min(latest_time))
     }
 
     /// Lets a starting node hear the peers that it knows, and a node whose seeds are gone, as after their keys were replaced,
@@ -230,7 +232,7 @@ impl PeerNetwork {
     }
 
     /// Decides the readiness, publishes it to clients and announces it with the tip.
-    fn update_status(&mut self, peers: &[Arc<Peer>]) -> SyncStatus {
+    fn update_status(&mut self, peers: &[Arc<Peer>]) {
         let chain = &self.context.chain;
         let (snapshot, status) = self.monitor.update_status(peers, !self.selector.dials.is_empty());
         self.selector.old_tip_work = (!self.monitor.is_tip_recent(&snapshot)).then(|| snapshot.tip().work);
@@ -247,7 +249,6 @@ impl PeerNetwork {
                 }
             }
         }
-        status
     }
 
     fn open_outbound(&mut self, address: PeerAddress) {

@@ -143,6 +143,14 @@ impl PeerSelector {
         Some(address)
     }
 
+    /// Returns the next time at which [`Self::begin_dial`] may succeed, after it has failed at `now`. The end of a ban, and
+    /// an address beyond one scan of the book, have no deadline.
+    pub fn take_dial_deadline(&mut self, now: Instant) -> Option<Instant> {
+        let slow_dial_times = self.dials.values().map(|time| *time + SLOW_DIAL_DURATION);
+        let times = [self.next_rotation_time, self.next_probe_time, self.next_seed_probe_time];
+        slow_dial_times.chain(times).chain(self.book.retry_time.take()).filter(|time| *time > now).min()
+    }
+
     /// Records the attempt at `address` that a monitor needs, unless that key is connected, being dialed or banned.
     pub fn begin_requested_dial(&mut self, address: &PeerAddress, peers: &[Arc<Peer>], now: Instant) -> bool {
         let can_dial = !self.dials.contains_key(address)
@@ -179,13 +187,12 @@ impl PeerSelector {
             return None;
         }
         self.next_probe_time = now + draw_rotation_delay(&self.config);
+        let sockets =
+            Vec::from_iter(peers.iter().filter_map(|peer| Some((peer.get_key()?, peer.socket_address))));
         let is_candidate = |seed: &&PeerAddress| {
-            let has_other_machine = |peer: &Arc<Peer>| {
-                peer.get_key() == Some(seed.key) && seed.to_socket_address() != Some(peer.socket_address)
-            };
-            !self.book.has_own_key(seed)
+            sockets.iter().any(|(key, socket)| *key == seed.key && seed.to_socket_address() != Some(*socket))
+                && !self.book.has_own_key(seed)
                 && !self.dials.contains_key(seed)
-                && peers.iter().any(has_other_machine)
         };
         self.probed_address = self.book.list_seeds().filter(is_candidate).choose(&mut rand::rng()).cloned();
         self.probed_address.clone()
@@ -396,6 +403,20 @@ mod tests {
             assert_eq!(selector.finish_dial(&seed, Some(&announcement), &peers, u64::MAX), lead > 0);
             assert_eq!(selector.begin_dial(&peers, now + MAXIMUM_SEED_BACKOFF / 2), None);
         }
+    }
+
+    #[test]
+    fn next_dial_is_due_when_the_pending_dials_become_slow_or_a_backoff_ends() {
+        let (mut selector, now) = (create_selector(9, std::iter::empty()), Instant::now());
+        let first_seed = begin_dials(&mut selector, now).remove(0);
+        let deadline = selector.take_dial_deadline(now).unwrap();
+        assert_eq!((deadline, begin_dials(&mut selector, deadline).len()), (now + SLOW_DIAL_DURATION, 1));
+        selector.dials.remove(&first_seed);
+        selector.book.record_disconnection(&first_seed, false, deadline);
+        assert_eq!(begin_dials(&mut selector, deadline), []);
+        let retry_time = selector.take_dial_deadline(deadline).unwrap();
+        assert_eq!(retry_time - deadline, Duration::from_millis(100));
+        assert_eq!(begin_dials(&mut selector, retry_time), [first_seed]);
     }
 
     #[test]

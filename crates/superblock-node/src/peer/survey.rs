@@ -43,7 +43,9 @@ pub(super) async fn observe_peer(handle: &NodeHandle, peer: &Peer) -> Result<Inf
             record_response(handle, key, request_time, &peer.send_request(PeerRequest::TIME).await);
             peer.is_clock_pending.store(false, Relaxed);
             handle.progress().request_decision();
-            timeout_at(compute_aligned_deadline(IDLE_SAMPLE_INTERVAL), handle.survey_requests().notified()).await.ok();
+            timeout_at(compute_aligned_deadline(IDLE_SAMPLE_INTERVAL), handle.survey_requests().notified())
+                .await
+                .ok();
             sleep_until(request_time + SAMPLE_INTERVAL).await;
         }
     };

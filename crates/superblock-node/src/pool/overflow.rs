@@ -168,6 +168,13 @@ impl TransactionPool {
         }
     }
 
+    /// Returns false only if no overflow file exists. It does not wait for a write of one.
+    pub fn has_overflow_file(&self) -> bool {
+        self.overflow_files
+            .try_lock()
+            .is_none_or(|files| files.as_ref().is_some_and(|files| !files.keys.is_empty()))
+    }
+
     /// Queues the transactions of the oldest readable overflow file if they fit, and returns whether it did.
     /// Calls must not overlap.
     pub fn load_overflow_file(&self, load_view: impl Fn() -> Arc<dyn ChainView>) -> bool {

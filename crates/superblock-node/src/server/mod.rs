@@ -188,6 +188,9 @@ fn spawn_tasks(
 async fn maintain_tips(server: &Arc<Server>) {
     loop {
         crate::sleep_aligned(EXPIRY_INTERVAL).await;
+        if !server.tips.needs_maintenance(Instant::now()) {
+            continue;
+        }
         let server = server.clone();
         run_blocking(move || {
             let snapshot = server.node.load_snapshot();

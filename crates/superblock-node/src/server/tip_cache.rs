@@ -83,6 +83,16 @@ impl TipCache {
         Ok(())
     }
 
+    /// Returns whether [`Self::refresh_caches`] or [`Self::remove_expired`] has work.
+    pub(super) fn needs_maintenance(&self, now: Instant) -> bool {
+        self.view_caches.has_recent_audit()
+            || self.entries.lock().values().any(|entry| self.is_expired(entry, now))
+    }
+
+    fn is_expired(&self, entry: &Entry, now: Instant) -> bool {
+        now.duration_since(entry.renewed_at) >= self.retention
+    }
+
     fn retain_prover(&self, prover: &Arc<Prover>, now: Instant) {
         let mut entries = self.entries.lock();
         entries.insert(shorten_hash(&prover.tip().hash), Entry { prover: prover.clone(), renewed_at: now });
@@ -121,7 +131,7 @@ impl TipCache {
     /// Releases the files of expired tips. An ancestor that is still served keeps its proof, and
     /// moves to the files of `snapshot`. It can wait for the disk.
     pub(super) fn remove_expired(&self, snapshot: &Snapshot, now: Instant) {
-        let is_expired = |entry: &Entry| now.duration_since(entry.renewed_at) >= self.retention;
+        let is_expired = |entry: &Entry| self.is_expired(entry, now);
         let expired: Vec<_> = (self.entries.lock().iter())
             .filter(|(_, entry)| is_expired(entry))
             .map(|(tip, entry)| (*tip, entry.prover.clone()))

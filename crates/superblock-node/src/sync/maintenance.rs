@@ -16,6 +16,8 @@ use crate::{
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MERGE_INTERVAL: Duration = Duration::from_secs(1);
+/// Replaces that while no snapshot is published.
+const IDLE_MERGE_INTERVAL: Duration = Duration::from_secs(30);
 /// The end of a merge also starts an update, because no index file covers the merged segment.
 const INDEX_INTERVAL: Duration = Duration::from_secs(60);
 const FUTURE_CHAIN_INTERVAL: Duration = Duration::from_secs(2);
@@ -25,17 +27,23 @@ const SCRUB_STEP_BYTES: u64 = 1 << 20;
 /// The first pass is fast and has normal priority, because nothing is known about the time during which the node was stopped.
 const FIRST_SCRUB_BYTES_PER_SECOND: f64 = (128 << 20) as f64;
 const SCRUB_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
-/// The pause between passes, which keeps a node with a short chain idle.
-const SCRUB_PAUSE: Duration = Duration::from_secs(2);
+/// The pause between passes doubles between these, which keeps a node with a short chain idle.
+const INITIAL_SCRUB_PAUSE: Duration = Duration::from_secs(2);
+const MAXIMUM_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 /// The pause after each step while the proof server is starved. A low priority frees no time if the server has it too.
 const STARVED_SCRUB_PAUSE: Duration = Duration::from_secs(2);
 
 pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: mpsc::Receiver<u64>) {
     let (chain, merges) = (&context.chain, Notify::new());
     let merge_loop = async {
+        let mut snapshots = chain.handle.subscribe_snapshots();
         loop {
             sleep_aligned(MERGE_INTERVAL).await;
-            while run_job(chain, merge_segments).await == Some(true) {
+            while let Some(is_merged) = run_job(chain, merge_segments).await {
+                if !is_merged {
+                    timeout(IDLE_MERGE_INTERVAL, snapshots.changed()).await.ok();
+                    break;
+                }
                 merges.notify_one();
             }
         }
@@ -47,13 +55,14 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
         }
     };
     let pool_loop = async {
-        let load_overflow_file = |chain: &ChainService| {
-            chain.handle.pool().log_evictions();
-            Ok(chain.handle.pool().load_overflow_file(|| chain.store.view()))
-        };
+        let load_overflow_file =
+            |chain: &ChainService| Ok(chain.handle.pool().load_overflow_file(|| chain.store.view()));
         loop {
             sleep_aligned(POOL_INTERVAL).await;
-            while run_job(chain, load_overflow_file).await == Some(true) {}
+            chain.handle.pool().log_evictions();
+            while chain.handle.pool().has_overflow_file()
+                && run_job(chain, load_overflow_file).await == Some(true)
+            {}
         }
     };
     let future_chain_loop = async {
@@ -72,7 +81,7 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
         pool_loop,
         repeat_job(chain, FILE_CHECK_INTERVAL, |chain| {
             chain.expire_disk_problem();
-            chain.store.check_files()
+            chain.store.check_files().inspect(|()| chain.report_damage())
         }),
         repeat_job(chain, PROOF_SAVE_INTERVAL, |chain| {
             chain.save_proof();
@@ -140,7 +149,7 @@ async fn scrub_store(chain: &Arc<ChainService>) {
         sleep(Duration::from_secs_f64(byte_count as f64 / FIRST_SCRUB_BYTES_PER_SECOND)).await;
         yield_to_server(chain).await;
     }
-    let (mut cursor, mut is_first_pass) = (ScrubCursor::default(), true);
+    let (mut cursor, mut is_first_pass, mut pause) = (ScrubCursor::default(), true, INITIAL_SCRUB_PAUSE);
     loop {
         let start_time = Instant::now();
         let scrub_next = move |chain: &ChainService| {
@@ -161,7 +170,8 @@ async fn scrub_store(chain: &Arc<ChainService>) {
         if step.is_pass_complete {
             metrics.scrub_pass_count.inc();
             is_first_pass = false;
-            sleep_aligned(SCRUB_PAUSE).await;
+            sleep(pause).await;
+            pause = MAXIMUM_SCRUB_PAUSE.min(2 * pause);
         }
     }
 }
@@ -173,33 +183,33 @@ mod tests {
 
     use super::*;
 
-    /// Returns the scrub passes over an empty store in one minute.
-    async fn count_scrub_passes(is_starved: bool) -> u64 {
+    /// Returns the time of the first two scrub passes over an empty store.
+    async fn measure_scrub_passes(is_starved: bool) -> Duration {
         let directory = tempfile::tempdir().unwrap();
         let lock = DirectoryLock::acquire(directory.path()).unwrap();
         let store =
             Store::open_with_lock(lock.clone(), &Consensus::new(Parameters::default()).unwrap()).unwrap();
         let (chain, _inbox) = ChainService::start(store, lock.to_directory(), mpsc::channel(1).0);
         let run_monitor = async {
-            for _ in 0..120 {
+            let start_time = Instant::now();
+            while chain.handle.metrics().scrub_pass_count.get() < 2 {
+                assert!(start_time.elapsed() < Duration::from_secs(60), "the scrub has stopped");
                 if is_starved {
                     chain.handle.report_starvation();
                 }
                 sleep(Duration::from_millis(500)).await;
             }
+            start_time.elapsed()
         };
         tokio::select! {
             () = scrub_store(&chain) => panic!("the scrub has ended"),
-            () = run_monitor => chain.handle.metrics().scrub_pass_count.get(),
+            duration = run_monitor => duration,
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_starved_server_slows_the_scrub_and_does_not_stop_it() {
-        let (normal_count, starved_count) = (count_scrub_passes(false).await, count_scrub_passes(true).await);
-        assert!(
-            (1..normal_count * 2 / 3).contains(&starved_count),
-            "{starved_count} passes with starvation, and {normal_count} without"
-        );
+        let durations = [measure_scrub_passes(false).await, measure_scrub_passes(true).await];
+        assert!(2 * durations[1] > 3 * durations[0], "without starvation and with it: {durations:?}");
     }
 }

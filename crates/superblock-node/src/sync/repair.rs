@@ -13,7 +13,7 @@ use super::{SyncContext, SyncError, segment_download::SegmentDownload};
 use crate::blocking::run_blocking;
 
 /// How often the store's record of damage is read, which needs no I/O.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAXIMUM_BACKOFF: Duration = Duration::from_secs(4);
 /// Bounds the memory and the disk rate. Attempts take turns in first-in, first-out order.

@@ -23,7 +23,7 @@ use crate::{
     output_files::check_output_path,
 };
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The duration of one write that counts as a blocked log.
 const STALL_DURATION: Duration = Duration::from_secs(2);
 /// How long dropped lines remain a problem.

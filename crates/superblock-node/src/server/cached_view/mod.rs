@@ -47,6 +47,10 @@ impl ViewCaches {
         Arc::new(CachedView { view, history: history.unwrap_or_default(), caches: self.clone() })
     }
 
+    pub(super) fn has_recent_audit(&self) -> bool {
+        self.has_recent_audit.load(Relaxed)
+    }
+
     /// Copies the recent history of `view` for later views, if audits need that. Returns whether it did.
     /// It can wait for the disk.
     pub(super) fn refresh_history(&self, view: &StoreView) -> Result<bool, ReadError> {
