@@ -17,7 +17,7 @@ mod survey;
 pub(crate) use connection::{LocalFeeds, Peer};
 pub use error::{PeerError, Violation};
 pub(crate) use network::PeerNetwork;
-pub(crate) use relay::relay_transactions;
+pub(crate) use relay::{relay_transactions, request_block_data};
 pub use responder::respond_from_chain;
 pub use submit::{SubmitChainError, submit_chain};
 pub(crate) use survey::run_surveys;

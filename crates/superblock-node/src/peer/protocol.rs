@@ -202,6 +202,11 @@ pub enum PeerRequest {
     TransactionIds(u64),
     /// The pool's transactions with these ids.
     Transactions(Vec<Hash>),
+    /// The short ids of the block with this height and payload root. [`PeerResponse::Bodies`] answers for a short block.
+    /// Only a sender of [`POOL_UPDATE_MARKER`] accepts this request and the next.
+    ShortBody(u64, Hash),
+    /// The transactions of that block at these ascending indexes.
+    BodyPart(u64, Hash, Vec<u16>),
 }
 
 /// The answer to the [`PeerRequest`] of the same name.
@@ -226,6 +231,10 @@ pub enum PeerResponse {
     },
     /// The sender's Unix time in seconds, which answers [`PeerRequest::TIME`].
     Time(u64),
+    /// One id per transaction.
+    ShortBody(Vec<ShortId>),
+    /// One transaction per index that the block has.
+    BodyPart(Vec<Transaction>),
 }
 
 pub(super) fn check_length(name: &'static str, length: usize, limit: usize) -> Result<(), Violation> {
@@ -257,11 +266,14 @@ impl Message {
             Self::Request(PeerRequest::Transactions(ids)) => {
                 check_length("transaction ids", ids.len(), MAXIMUM_BATCH_LENGTH)
             }
+            Self::Request(PeerRequest::BodyPart(.., indexes)) => {
+                check_length("indexes", indexes.len(), MAXIMUM_TRANSACTION_COUNT)
+            }
             Self::PoolUpdate(update) => {
                 check_length("announced transactions", update.count_entries(), MAXIMUM_BATCH_LENGTH)?;
                 Ok(update.transactions.iter().try_for_each(|(_, transaction)| transaction.check_size())?)
             }
-            Self::Request(PeerRequest::TransactionIds(_)) | Self::PoolSequence(_) | Self::Response(_) => {
+            Self::Request(PeerRequest::TransactionIds(_) | PeerRequest::ShortBody(..)) | Self::PoolSequence(_) | Self::Response(_) => {
                 Ok(())
             }
         }
@@ -287,6 +299,13 @@ impl PeerRequest {
             (Self::Bodies(blocks), PeerResponse::Bodies(bodies)) => {
                 (1..=blocks.len()).contains(&bodies.len())
                     && bodies.iter().all(|body| body.len() <= MAXIMUM_TRANSACTION_COUNT)
+            }
+            (Self::ShortBody(..), PeerResponse::ShortBody(ids)) => ids.len() <= MAXIMUM_TRANSACTION_COUNT,
+            (Self::ShortBody(height, payload_root), _) => {
+                Self::Bodies(vec![(*height, *payload_root)]).accepts_response(response)
+            }
+            (Self::BodyPart(.., indexes), PeerResponse::BodyPart(transactions)) => {
+                transactions.len() <= indexes.len()
             }
             (Self::TransactionIds(_), PeerResponse::TransactionIds(ids)) => ids.len() <= MAXIMUM_BATCH_LENGTH,
             (Self::Transactions(ids), PeerResponse::Transactions { id_count, transactions }) => {

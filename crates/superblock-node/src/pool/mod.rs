@@ -295,6 +295,17 @@ impl TransactionPool {
         (ids.len(), transactions)
     }
 
+    /// Returns the pool's transaction for each of `ids` that it has, or `None` if those exceed one block.
+    pub fn find_transactions(&self, ids: &[ShortId]) -> Option<Vec<Option<Transaction>>> {
+        let (state, mut byte_count) = (self.state.lock(), 0);
+        let find_transaction = |id: &ShortId| {
+            let transaction = state.queues.find_id(*id).and_then(|id| state.queues.find_transaction(&id));
+            byte_count += transaction.map_or(0, |transaction| transaction.0.len());
+            (byte_count <= MAXIMUM_PAYLOAD_BYTES).then(|| transaction.cloned())
+        };
+        ids.iter().map(find_transaction).collect()
+    }
+
     /// Returns whether the pool has the transaction with `id`, or a recent block has removed it.
     pub fn is_pending(&self, id: &Hash) -> bool {
         let mut state = self.state.lock();

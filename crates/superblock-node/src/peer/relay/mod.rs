@@ -8,6 +8,7 @@ mod feed;
 mod inbox;
 mod pull;
 mod requested_ids;
+mod short_body;
 mod worker;
 
 use std::{
@@ -22,7 +23,8 @@ use rand::seq::SliceRandom;
 use superblock_chain::Transaction;
 use tokio::{sync::Notify, time::Instant};
 
-pub(super) use self::{feed::PoolFeed, pull::TransactionRelay};
+pub(crate) use self::short_body::request_block_data;
+pub(super) use self::{feed::PoolFeed, pull::TransactionRelay, short_body::{select_transactions, shorten_body}};
 use self::{inbox::Inbox, pull::MissingSequences, worker::ThrottledWorker};
 use super::{
     Peer,
