@@ -11,7 +11,7 @@ use superblock_chain::{
 use superblock_wire::PublicKey;
 
 use super::Violation;
-pub use crate::pool::{RankClass, ShortId};
+pub use crate::pool::{Offer, RankClass, ShortId};
 
 /// The limit on the length of every list that has no other limit.
 pub const MAXIMUM_BATCH_LENGTH: usize = MAXIMUM_TRANSACTION_COUNT;
@@ -48,13 +48,9 @@ pub enum Message {
     PoolUpdate(PoolUpdate),
 }
 
-/// The transactions that a pool announces with a range of sequence numbers.
+/// The transactions that a pool has announced since the last update.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PoolUpdate {
-    /// The sequence number before the range, with which [`PeerRequest::TransactionIds`] lists it.
-    pub after_sequence: u64,
-    /// The last sequence number of the range.
-    pub last_sequence: u64,
     /// Whether the sender has selected this connection as a push link.
     pub is_selected: bool,
     /// Whether either end has. The receiver then requests unknown transactions without delay.
@@ -62,12 +58,12 @@ pub struct PoolUpdate {
     /// The pushed transactions.
     pub transactions: Vec<(RankClass, Transaction)>,
     /// The other transactions.
-    pub ids: Vec<(RankClass, ShortId)>,
+    pub offers: Vec<Offer>,
 }
 
 impl PoolUpdate {
     pub(super) fn count_entries(&self) -> usize {
-        self.transactions.len() + self.ids.len()
+        self.transactions.len() + self.offers.len()
     }
 }
 
@@ -203,10 +199,12 @@ pub enum PeerRequest {
     /// The pool's transactions with these ids.
     Transactions(Vec<Hash>),
     /// The short ids of the block with this height and payload root. [`PeerResponse::Bodies`] answers for a short block.
-    /// Only a sender of [`POOL_UPDATE_MARKER`] accepts this request and the next.
+    /// Only a sender of [`POOL_UPDATE_MARKER`] accepts this request and the following ones.
     ShortBody(u64, Hash),
     /// The transactions of that block at these ascending indexes.
     BodyPart(u64, Hash, Vec<u16>),
+    /// The pool's transactions with these short ids, which [`PeerResponse::Transactions`] answers.
+    OfferedTransactions(Vec<ShortId>),
 }
 
 /// The answer to the [`PeerRequest`] of the same name.
@@ -266,6 +264,9 @@ impl Message {
             Self::Request(PeerRequest::Transactions(ids)) => {
                 check_length("transaction ids", ids.len(), MAXIMUM_BATCH_LENGTH)
             }
+            Self::Request(PeerRequest::OfferedTransactions(ids)) => {
+                check_length("transaction ids", ids.len(), MAXIMUM_BATCH_LENGTH)
+            }
             Self::Request(PeerRequest::BodyPart(.., indexes)) => {
                 check_length("indexes", indexes.len(), MAXIMUM_TRANSACTION_COUNT)
             }
@@ -273,9 +274,9 @@ impl Message {
                 check_length("announced transactions", update.count_entries(), MAXIMUM_BATCH_LENGTH)?;
                 Ok(update.transactions.iter().try_for_each(|(_, transaction)| transaction.check_size())?)
             }
-            Self::Request(PeerRequest::TransactionIds(_) | PeerRequest::ShortBody(..)) | Self::PoolSequence(_) | Self::Response(_) => {
-                Ok(())
-            }
+            Self::Request(PeerRequest::TransactionIds(_) | PeerRequest::ShortBody(..))
+            | Self::PoolSequence(_)
+            | Self::Response(_) => Ok(()),
         }
     }
 }
@@ -299,6 +300,9 @@ impl PeerRequest {
             (Self::Bodies(blocks), PeerResponse::Bodies(bodies)) => {
                 (1..=blocks.len()).contains(&bodies.len())
                     && bodies.iter().all(|body| body.len() <= MAXIMUM_TRANSACTION_COUNT)
+            }
+            (Self::OfferedTransactions(ids), PeerResponse::Transactions { id_count, transactions }) => {
+                (1..=ids.len()).contains(id_count) && transactions.len() <= *id_count
             }
             (Self::ShortBody(..), PeerResponse::ShortBody(ids)) => ids.len() <= MAXIMUM_TRANSACTION_COUNT,
             (Self::ShortBody(height, payload_root), _) => {

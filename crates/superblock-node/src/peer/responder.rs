@@ -3,7 +3,10 @@
 use superblock_chain::{ChainView, Hash, ReadError, Transaction, payload::MAXIMUM_PAYLOAD_BYTES};
 use superblock_store::StoreView;
 
-use super::{protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, PeerRequest, PeerResponse}, relay::{select_transactions, shorten_body}};
+use super::{
+    protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, PeerRequest, PeerResponse},
+    relay::{select_transactions, shorten_body},
+};
 use crate::chain_service::ChainService;
 
 /// The longest encoding of a transaction's length.
@@ -44,13 +47,17 @@ fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResp
             bodies if bodies.is_empty() => PeerResponse::Unavailable,
             bodies => PeerResponse::Bodies(bodies),
         },
-        PeerRequest::ShortBody(height, payload_root) => {
-            read_bodies(view, &[(*height, *payload_root)])?.pop().map_or(PeerResponse::Unavailable, shorten_body)
-        }
-        PeerRequest::BodyPart(height, payload_root, indexes) => read_bodies(view, &[(*height, *payload_root)])?
+        PeerRequest::ShortBody(height, payload_root) => read_bodies(view, &[(*height, *payload_root)])?
             .pop()
-            .map_or(PeerResponse::Unavailable, |body| select_transactions(body, indexes)),
-        PeerRequest::TransactionIds(_) | PeerRequest::Transactions(_) => PeerResponse::Unavailable,
+            .map_or(PeerResponse::Unavailable, shorten_body),
+        PeerRequest::BodyPart(height, payload_root, indexes) => {
+            read_bodies(view, &[(*height, *payload_root)])?
+                .pop()
+                .map_or(PeerResponse::Unavailable, |body| select_transactions(body, indexes))
+        }
+        PeerRequest::TransactionIds(_)
+        | PeerRequest::Transactions(_)
+        | PeerRequest::OfferedTransactions(_) => PeerResponse::Unavailable,
     })
 }
 
@@ -93,6 +100,10 @@ pub(super) fn respond_from_node(chain: &ChainService, request: &PeerRequest) -> 
         }
         PeerRequest::Transactions(ids) => {
             let (id_count, transactions) = handle.pool().read_transactions(ids);
+            PeerResponse::Transactions { id_count, transactions }
+        }
+        PeerRequest::OfferedTransactions(ids) => {
+            let (id_count, transactions) = handle.pool().read_short_transactions(ids);
             PeerResponse::Transactions { id_count, transactions }
         }
         _ => {

@@ -2,7 +2,7 @@
 //! of them yet, so they remain pending.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{HashSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -17,13 +17,14 @@ const CAPACITY: usize = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct MinedIds {
-    ids: BTreeSet<Hash>,
+    ids: HashSet<ShortId>,
     /// The same ids with their times of insertion, the oldest first.
-    queue: VecDeque<(Instant, Hash)>,
+    queue: VecDeque<(Instant, ShortId)>,
 }
 
 impl MinedIds {
     pub fn insert(&mut self, id: Hash, now: Instant) {
+        let id = ShortId::from(&id);
         if self.ids.insert(id) {
             self.queue.push_back((now, id));
         }
@@ -32,11 +33,11 @@ impl MinedIds {
 
     pub fn contains(&mut self, id: &Hash, now: Instant) -> bool {
         self.expire_ids(now);
-        self.ids.contains(id)
+        self.contains_short_id(id.into())
     }
 
     pub fn contains_short_id(&self, id: ShortId) -> bool {
-        self.ids.range(id.to_range()).next().is_some()
+        self.ids.contains(&id)
     }
 
     fn expire_ids(&mut self, now: Instant) {

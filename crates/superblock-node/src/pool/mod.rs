@@ -2,6 +2,7 @@
 //! shared equally between sources. `journal/fair-pool.md` compares the alternatives.
 
 mod announcements;
+mod eviction_index;
 mod file;
 mod format;
 mod mined_ids;
@@ -35,7 +36,10 @@ use self::{
     update_timer::UpdateTimer,
 };
 pub(crate) use self::{file::PoolFile, source::Origin};
-pub use self::{rank_class::RankClass, short_id::ShortId};
+pub use self::{
+    rank_class::RankClass,
+    short_id::{Offer, ShortId},
+};
 use crate::NodeMetrics;
 
 /// A transaction was not queued.
@@ -68,6 +72,12 @@ struct State {
     is_closed: bool,
 }
 
+impl State {
+    fn find_short_transaction(&self, id: ShortId) -> Option<&Transaction> {
+        self.queues.find_short_key(id).map(|key| &self.queues.get_entry(key).transaction)
+    }
+}
+
 pub(crate) struct TransactionPool {
     state: Mutex<State>,
     /// This and `reservation` are set by [`PoolFile::restore_pool`], and never locked while `state` is.
@@ -79,6 +89,16 @@ pub(crate) struct TransactionPool {
     transaction_gauge: Gauge,
     byte_gauge: Gauge,
     local_gauge: Gauge,
+}
+
+/// Returns the length of the longest prefix of `slots` whose transactions fit one block, and those transactions.
+fn clone_block_prefix<'a>(slots: impl Iterator<Item = Option<&'a Transaction>>) -> (usize, Vec<Transaction>) {
+    let mut byte_count = 0;
+    let prefix = Vec::from_iter(slots.take_while(|slot| {
+        byte_count += slot.map_or(0, |transaction| transaction.0.len());
+        byte_count <= MAXIMUM_PAYLOAD_BYTES
+    }));
+    (prefix.len(), prefix.into_iter().flatten().cloned().collect())
 }
 
 impl TransactionPool {
@@ -170,18 +190,19 @@ impl TransactionPool {
     }
 
     /// Returns whether the pool has the transaction with `id`, which can then use the share of `origin` too.
-    pub fn add_offer(&self, id: &Hash, origin: Origin, class: RankClass) -> bool {
+    fn add_offer(&self, id: &Hash, origin: Origin, class: RankClass) -> bool {
         self.change_state(|state| state.queues.add_offer(id, origin.into(), class))
     }
 
-    /// Acts as [`Self::add_offer`] for each of `offers`, and keeps in that list the transactions that are not pending.
-    pub fn add_short_offers(&self, offers: &mut Vec<(RankClass, ShortId)>, origin: Origin) {
+    /// Lets the pool's transactions in `offers` use the share of `origin` too, and keeps in that list those that are not pending.
+    pub fn add_short_offers(&self, offers: &mut Vec<Offer>, origin: Origin) {
+        let source = origin.into();
         self.change_state(|state| {
             offers.retain(|&(class, short_id)| {
-                let Some(id) = state.queues.find_id(short_id) else {
+                let Some(key) = state.queues.find_short_key(short_id) else {
                     return !state.mined_ids.contains_short_id(short_id);
                 };
-                state.queues.add_offer(&id, origin.into(), class);
+                state.queues.add_entry_offer(key, source, class);
                 false
             });
         });
@@ -282,24 +303,20 @@ impl TransactionPool {
     /// those of its transactions that the pool holds.
     pub fn read_transactions(&self, ids: &[Hash]) -> (usize, Vec<Transaction>) {
         let state = self.state.lock();
-        let (mut transactions, mut byte_count) = (Vec::new(), 0);
-        for (index, id) in ids.iter().enumerate() {
-            if let Some(transaction) = state.queues.find_transaction(id) {
-                byte_count += transaction.0.len();
-                if byte_count > MAXIMUM_PAYLOAD_BYTES {
-                    return (index, transactions);
-                }
-                transactions.push(transaction.clone());
-            }
-        }
-        (ids.len(), transactions)
+        clone_block_prefix(ids.iter().map(|id| state.queues.find_transaction(id)))
+    }
+
+    /// Acts as [`Self::read_transactions`] for short ids.
+    pub fn read_short_transactions(&self, ids: &[ShortId]) -> (usize, Vec<Transaction>) {
+        let state = self.state.lock();
+        clone_block_prefix(ids.iter().map(|id| state.find_short_transaction(*id)))
     }
 
     /// Returns the pool's transaction for each of `ids` that it has, or `None` if those exceed one block.
     pub fn find_transactions(&self, ids: &[ShortId]) -> Option<Vec<Option<Transaction>>> {
         let (state, mut byte_count) = (self.state.lock(), 0);
         let find_transaction = |id: &ShortId| {
-            let transaction = state.queues.find_id(*id).and_then(|id| state.queues.find_transaction(&id));
+            let transaction = state.find_short_transaction(*id);
             byte_count += transaction.map_or(0, |transaction| transaction.0.len());
             (byte_count <= MAXIMUM_PAYLOAD_BYTES).then(|| transaction.cloned())
         };
@@ -312,16 +329,14 @@ impl TransactionPool {
         state.queues.find_transaction(id).is_some() || state.mined_ids.contains(id, Instant::now())
     }
 
-    /// Returns whether [`Self::is_pending`] holds for each of `ids`.
-    pub fn are_all_pending(&self, ids: &[ShortId]) -> bool {
+    /// Returns for how many of `ids` [`Self::is_pending`] holds.
+    pub fn count_pending(&self, ids: &[ShortId]) -> usize {
         let state = self.state.lock();
-        ids.iter().all(|id| state.queues.find_id(*id).is_some() || state.mined_ids.contains_short_id(*id))
-    }
-
-    /// Returns whether the pool has a transaction with one of `ids`.
-    pub fn contains_any<'a>(&self, mut ids: impl Iterator<Item = &'a Hash>) -> bool {
-        let state = self.state.lock();
-        ids.any(|id| state.queues.find_transaction(id).is_some())
+        ids.iter()
+            .filter(|id| {
+                state.queues.find_short_key(**id).is_some() || state.mined_ids.contains_short_id(**id)
+            })
+            .count()
     }
 
     #[cfg(test)]

@@ -9,6 +9,7 @@ use superblock_chain::{Hash, Transaction};
 
 use super::{
     ShortId, SubmitError,
+    eviction_index::EvictionIndex,
     rank_class::RankClass,
     source::{Group, Origin, RECOVERED_BYTE_LIMIT, SHARED_BYTE_LIMIT, Source},
 };
@@ -53,15 +54,14 @@ pub(super) struct Queue {
 #[derive(Default)]
 pub(super) struct SourceQueues {
     entries: HashMap<EntryKey, Entry>,
-    keys: BTreeMap<Hash, EntryKey>,
+    keys: HashMap<Hash, EntryKey>,
+    /// Of colliding entries, it has at most one.
+    short_keys: HashMap<ShortId, EntryKey>,
     next_key: EntryKey,
     /// No queue is empty.
     queues: BTreeMap<Source, Queue>,
-    /// Each queue's group, byte count and member.
-    queue_sizes: BTreeSet<(Group, usize, u64)>,
-    group_sizes: BTreeMap<Group, usize>,
-    /// [`Self::compute_load`] of each group without reserved space.
-    group_loads: BTreeSet<(usize, Group)>,
+    /// Exists from an eviction until the pool is half empty, because it doubles the cost of an offer.
+    eviction_index: Option<EvictionIndex>,
     /// The memory of all entries, offers and queues.
     byte_count: usize,
     /// The accepted transactions that were evicted since the pool last took this list.
@@ -87,8 +87,8 @@ impl SourceQueues {
         self.keys.get(id).copied()
     }
 
-    pub fn find_id(&self, short_id: ShortId) -> Option<Hash> {
-        self.keys.range(short_id.to_range()).next().map(|(id, _)| *id)
+    pub fn find_short_key(&self, id: ShortId) -> Option<EntryKey> {
+        self.short_keys.get(&id).copied()
     }
 
     pub fn get_last_key(&self) -> EntryKey {
@@ -158,6 +158,7 @@ impl SourceQueues {
         self.next_key += 1;
         self.byte_count += count_entry_bytes(&transaction);
         self.keys.insert(id, self.next_key);
+        self.short_keys.insert(ShortId::from(&id), self.next_key);
         self.entries.insert(self.next_key, Entry { id, transaction, offers: Vec::with_capacity(1) });
         self.next_key
     }
@@ -177,15 +178,20 @@ impl SourceQueues {
     /// Puts the transaction with `id` in the queue of `source` too, and evicts what exceeds the shared
     /// space. Returns whether the transaction is present afterwards.
     pub fn add_offer(&mut self, id: &Hash, source: Source, class: RankClass) -> bool {
-        let Some(&key) = self.keys.get(id) else { return false };
+        self.find_key(id).is_some_and(|key| self.add_entry_offer(key, source, class))
+    }
+
+    /// Acts as [`Self::add_offer`] for the entry with `key`.
+    pub fn add_entry_offer(&mut self, key: EntryKey, source: Source, class: RankClass) -> bool {
         if self.find_exceeded_reservation(source, &self.entries[&key].transaction).is_some() {
             return true;
         }
         let entry = self.entries.get_mut(&key).expect("each key has an entry");
+        let id = entry.id;
         match entry.find_offer(source) {
             Ok(index) if entry.offers[index].1 == class => return true,
             Ok(index) => {
-                self.offered_ids.extend((class < entry.offers[index].1).then_some(*id));
+                self.offered_ids.extend((class < entry.offers[index].1).then_some(id));
                 let offers = &mut self.queues.get_mut(&source).expect("each offer has a queue").offers;
                 offers.remove(&(std::mem::replace(&mut entry.offers[index].1, class), key));
                 offers.insert((class, key));
@@ -195,16 +201,20 @@ impl SourceQueues {
                 self.insert_offer(key, index, source, class);
                 self.evict_excess(source);
                 // A new transaction that does not fit is refused, not evicted.
-                self.evicted_ids.retain(|evicted_id| !is_new || evicted_id != id);
+                self.evicted_ids.retain(|evicted_id| !is_new || *evicted_id != id);
             }
         }
-        self.keys.contains_key(id)
+        self.entries.contains_key(&key)
     }
 
     pub fn remove(&mut self, id: &Hash) {
-        let Some(&key) = self.keys.get(id) else { return };
-        while let Some(&(source, _)) = self.entries.get(&key).and_then(|entry| entry.offers.last()) {
-            self.remove_offer(key, source);
+        let Some(key) = self.find_key(id) else { return };
+        let entry = self.remove_entry(key);
+        for &(source, class) in &entry.offers {
+            self.dequeue_offer(source, (class, key), entry.count_bytes());
+        }
+        if self.eviction_index.is_some() && self.count_shared_bytes() < SHARED_BYTE_LIMIT / 2 {
+            self.eviction_index = None;
         }
     }
 
@@ -214,8 +224,9 @@ impl SourceQueues {
             .then_some(byte_limit)
     }
 
+    /// Returns the bytes of a `group` with reserved space, which has one queue.
     pub fn count_group_bytes(&self, group: Group) -> usize {
-        self.group_sizes.get(&group).copied().unwrap_or(0)
+        self.queues.get(&Source { group, member: 0 }).map_or(0, |queue| queue.byte_count)
     }
 
     /// Returns the memory that no reserved space accounts for.
@@ -231,14 +242,20 @@ impl SourceQueues {
     /// Evicts the last offers of the longest queue in the most loaded group. `new_source` loses a tie,
     /// so that equal sources do not keep replacing each other's transactions.
     fn evict_excess(&mut self, new_source: Source) {
-        while self.count_shared_bytes() > SHARED_BYTE_LIMIT {
-            let (_, group) = *self.group_loads.last().expect("some group uses the shared space");
-            let longest = Source { group, member: self.find_longest_queue(group).1 };
+        while self.byte_count > SHARED_BYTE_LIMIT && self.count_shared_bytes() > SHARED_BYTE_LIMIT {
+            let index = self.eviction_index.get_or_insert_with(|| {
+                let mut index = EvictionIndex::default();
+                self.queues
+                    .iter()
+                    .for_each(|(source, queue)| index.resize_queue(*source, 0, queue.byte_count));
+                index
+            });
+            let longest = index.find_largest_source().expect("some group uses the shared space");
             let (source, queue) = [longest, new_source]
                 .into_iter()
                 .filter(|source| source.group.get_reserved_bytes().is_none())
                 .filter_map(|source| Some((source, self.queues.get(&source)?)))
-                .max_by_key(|(source, queue)| (self.compute_load(source.group), queue.byte_count))
+                .max_by_key(|(source, queue)| (index.compute_load(source.group), queue.byte_count))
                 .expect("the longest queue exists");
             let (_, key) = *queue.offers.last().expect("no queue is empty");
             let entry = &self.entries[&key];
@@ -253,50 +270,38 @@ impl SourceQueues {
         entry.offers.shrink_to(2 * entry.offers.len());
         let byte_count = entry.count_bytes();
         if entry.offers.is_empty() {
-            self.keys.remove(&entry.id);
-            self.entries.remove(&key);
-            self.byte_count -= byte_count;
+            self.remove_entry(key);
         }
+        self.dequeue_offer(source, (class, key), byte_count);
+    }
+
+    fn remove_entry(&mut self, key: EntryKey) -> Entry {
+        let entry = self.entries.remove(&key).expect("each key has an entry");
+        self.keys.remove(&entry.id);
+        self.short_keys.remove(&ShortId::from(&entry.id));
+        self.byte_count -= entry.count_bytes();
+        entry
+    }
+
+    fn dequeue_offer(&mut self, source: Source, offer: (RankClass, EntryKey), byte_count: usize) {
         self.byte_count -= OFFER_OVERHEAD;
         self.change_queue(source, |queue| {
-            queue.offers.remove(&(class, key));
+            queue.offers.remove(&offer);
             queue.byte_count -= byte_count;
         });
     }
 
-    /// Returns the byte count and the member of the longest queue in `group`, or zeros.
-    fn find_longest_queue(&self, group: Group) -> (usize, u64) {
-        let longest = self.queue_sizes.range((group, 0, 0)..=(group, usize::MAX, 0)).next_back();
-        longest.map_or((0, 0), |&(_, byte_count, member)| (byte_count, member))
-    }
-
-    /// Returns the bytes that `group` has queued per share.
-    fn compute_load(&self, group: Group) -> usize {
-        self.find_longest_queue(group).0.max(self.count_group_bytes(group) / group.get_share_count())
-    }
-
-    /// Applies `change` to the queue of `source`, and updates the indexes by size.
     fn change_queue(&mut self, source: Source, change: impl FnOnce(&mut Queue)) {
-        let Source { group, member } = source;
-        self.group_loads.remove(&(self.compute_load(group), group));
         self.byte_count -= self.queues.len() * QUEUE_OVERHEAD;
-        let mut queue = self.queues.remove(&source).unwrap_or_default();
-        self.queue_sizes.remove(&(group, queue.byte_count, member));
-        let other_byte_count = self.group_sizes.remove(&group).unwrap_or(0) - queue.byte_count;
-
-        change(&mut queue);
-
-        let group_byte_count = other_byte_count + queue.byte_count;
-        if !queue.offers.is_empty() {
-            self.queue_sizes.insert((group, queue.byte_count, member));
-            self.queues.insert(source, queue);
+        let queue = self.queues.entry(source).or_default();
+        let old_byte_count = queue.byte_count;
+        change(queue);
+        if let Some(index) = &mut self.eviction_index {
+            index.resize_queue(source, old_byte_count, queue.byte_count);
+        }
+        if queue.offers.is_empty() {
+            self.queues.remove(&source);
         }
         self.byte_count += self.queues.len() * QUEUE_OVERHEAD;
-        if group_byte_count > 0 {
-            self.group_sizes.insert(group, group_byte_count);
-            if group.get_reserved_bytes().is_none() {
-                self.group_loads.insert((self.compute_load(group), group));
-            }
-        }
     }
 }

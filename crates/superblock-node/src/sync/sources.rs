@@ -126,7 +126,12 @@ impl<'a> Sources<'a> {
             {
                 sent_requests.push(self.record_request(&source, reason));
                 let request = request.clone();
-                responses.push(async move { (crate::peer::request_block_data(&self.context.chain.handle, &source, request).await, source) });
+                responses.push(async move {
+                    (
+                        crate::peer::request_block_data(&self.context.chain.handle, &source, request).await,
+                        source,
+                    )
+                });
             }
             let ((response, duration), source) = tokio::select! {
                 biased;

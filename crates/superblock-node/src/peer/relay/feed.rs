@@ -88,14 +88,13 @@ impl<'a> PoolFeed<'a> {
             select_push_links(node.list_connections());
         }
         let mut update = PoolUpdate {
-            after_sequence: self.sent_sequence,
-            last_sequence: self.sent_sequence,
             is_selected: relay.is_selected.load(Relaxed),
             is_push_link: relay.is_push_link(),
             transactions: Vec::new(),
-            ids: Vec::new(),
+            offers: Vec::new(),
         };
         let mut is_needed = is_due || self.sent_selection != Some(update.is_selected);
+        let mut last_sequence = self.sent_sequence;
         // A peer that downloads several blocks needs its link for them.
         let peer_height = self.peer.announcement.borrow().tip.height;
         let can_push = update.is_push_link
@@ -110,9 +109,9 @@ impl<'a> PoolFeed<'a> {
                     byte_count += transaction.0.len();
                     update.transactions.push((class, transaction.clone()));
                 }
-                None => update.ids.push((class, id)),
+                None => update.offers.push((class, id)),
             }
-            (update.last_sequence, is_needed) = (sequence, is_needed || is_news);
+            (last_sequence, is_needed) = (sequence, is_needed || is_news);
             byte_count < MAXIMUM_PUSHED_BYTES && update.count_entries() < MAXIMUM_BATCH_LENGTH
         });
         if is_complete && !is_needed {
@@ -121,7 +120,7 @@ impl<'a> PoolFeed<'a> {
         if is_complete {
             received_ids.clear();
         }
-        (self.sent_sequence, self.sent_selection) = (update.last_sequence, Some(update.is_selected));
+        (self.sent_sequence, self.sent_selection) = (last_sequence, Some(update.is_selected));
         self.is_truncated = !is_complete;
         Some(update)
     }

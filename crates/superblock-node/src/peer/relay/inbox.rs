@@ -3,13 +3,14 @@
 use std::{collections::HashSet, time::Duration};
 
 use parking_lot::Mutex;
+use superblock_chain::Transaction;
 use tokio::time::Instant;
 
-use super::{insert_transaction, pull::MissingSequences};
+use super::{insert_transaction, pull::MissingOffers};
 use crate::{
     NodeHandle,
     peer::protocol::{MAXIMUM_BATCH_LENGTH, PoolUpdate},
-    pool::{Origin, ShortId, TransactionPool},
+    pool::{Offer, Origin, RankClass, ShortId, TransactionPool},
 };
 
 /// How long an announced transaction may take to arrive on a push link.
@@ -42,30 +43,35 @@ pub(super) struct Inbox {
     pub received_ids: Mutex<HashSet<ShortId>>,
 }
 
+fn convert_to_offer((class, transaction): &(RankClass, Transaction)) -> Offer {
+    (*class, ShortId::from(&transaction.compute_id()))
+}
+
 impl Inbox {
     /// Starts a batch at once only if `update` has news from a push link.
-    pub fn queue_update(&self, pool: &TransactionPool, mut update: PoolUpdate, missing: &MissingSequences) {
-        if update.ids.is_empty() && update.transactions.is_empty() {
+    pub fn queue_update(&self, pool: &TransactionPool, mut update: PoolUpdate, missing: &MissingOffers) {
+        if update.offers.is_empty() && update.transactions.is_empty() {
             return;
         }
         let transaction_bytes =
             update.transactions.iter().map(|(_, body)| body.0.len() + TRANSACTION_OVERHEAD);
-        let byte_count = UPDATE_OVERHEAD + update.ids.len() * ID_BYTES + transaction_bytes.sum::<usize>();
+        let byte_count = UPDATE_OVERHEAD + update.offers.len() * ID_BYTES + transaction_bytes.sum::<usize>();
         if self.state.lock().byte_count + byte_count > BYTE_LIMIT {
-            return missing.add_range(&update);
+            return missing.add_offers(update.transactions.iter().map(convert_to_offer).chain(update.offers));
         }
         let mut due_time = Instant::now() + PUSH_TIMEOUT;
         if update.is_push_link {
-            let pushed_ids = update.transactions.iter().map(|(_, body)| ShortId::from(&body.compute_id()));
-            let ids = Vec::from_iter(pushed_ids.chain(update.ids.iter().map(|(_, id)| *id)));
-            if !pool.are_all_pending(&ids) {
+            let offers =
+                update.transactions.iter().map(convert_to_offer).chain(update.offers.iter().copied());
+            let ids = Vec::from_iter(offers.map(|(_, id)| id));
+            if pool.count_pending(&ids) < ids.len() {
                 due_time = Instant::now();
             }
             let mut received_ids = self.received_ids.lock();
             let free_count = MAXIMUM_BATCH_LENGTH - received_ids.len();
             received_ids.extend(ids.into_iter().take(free_count));
         }
-        update.ids.shrink_to_fit();
+        update.offers.shrink_to_fit();
         let mut state = self.state.lock();
         state.byte_count += byte_count;
         state.updates.push(QueuedUpdate { update, byte_count, due_time });
@@ -77,17 +83,22 @@ impl Inbox {
     }
 
     /// Adds the updates' transactions to the queue of `origin`, and keeps the unknown ids until they are due. May block.
-    pub fn apply_updates(&self, handle: &NodeHandle, origin: Origin, missing: &MissingSequences) {
+    pub fn apply_updates(&self, handle: &NodeHandle, origin: Origin, missing: &MissingOffers) {
         let (mut updates, mut freed_byte_count) = (std::mem::take(&mut self.state.lock().updates), 0);
         updates.retain_mut(|QueuedUpdate { update, byte_count, due_time }| {
-            let result = std::mem::take(&mut update.transactions)
-                .into_iter()
-                .try_for_each(|(class, transaction)| insert_transaction(handle, transaction, origin, class));
-            handle.pool().add_short_offers(&mut update.ids, origin);
-            if result.is_err() || !update.ids.is_empty() && *due_time <= Instant::now() {
-                missing.add_range(update);
-            } else if !update.ids.is_empty() {
-                return true;
+            for (class, transaction) in std::mem::take(&mut update.transactions) {
+                let id = ShortId::from(&transaction.compute_id());
+                // The request is repeated until the chain can be searched.
+                update.offers.extend(
+                    insert_transaction(handle, transaction, origin, class).err().map(|_| (class, id)),
+                );
+            }
+            handle.pool().add_short_offers(&mut update.offers, origin);
+            if !update.offers.is_empty() {
+                if *due_time > Instant::now() {
+                    return true;
+                }
+                missing.add_offers(update.offers.drain(..));
             }
             freed_byte_count += *byte_count;
             false

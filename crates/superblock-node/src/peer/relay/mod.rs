@@ -24,8 +24,12 @@ use superblock_chain::Transaction;
 use tokio::{sync::Notify, time::Instant};
 
 pub(crate) use self::short_body::request_block_data;
-pub(super) use self::{feed::PoolFeed, pull::TransactionRelay, short_body::{select_transactions, shorten_body}};
-use self::{inbox::Inbox, pull::MissingSequences, worker::ThrottledWorker};
+pub(super) use self::{
+    feed::PoolFeed,
+    pull::TransactionRelay,
+    short_body::{select_transactions, shorten_body},
+};
+use self::{inbox::Inbox, pull::MissingOffers, worker::ThrottledWorker};
 use super::{
     Peer,
     protocol::{POOL_UPDATE_MARKER, PoolUpdate},
@@ -53,7 +57,7 @@ pub(crate) struct RelayState {
     /// Wakes the connection's [`PoolFeed`].
     feed_changes: Notify,
     inbox: Inbox,
-    missing_sequences: MissingSequences,
+    missing_offers: MissingOffers,
 }
 
 impl RelayState {
@@ -65,7 +69,7 @@ impl RelayState {
             is_selected_by_peer: AtomicBool::new(false),
             feed_changes: Notify::new(),
             inbox: Inbox::default(),
-            missing_sequences: MissingSequences::default(),
+            missing_offers: MissingOffers::default(),
         }
     }
 
@@ -76,7 +80,7 @@ impl RelayState {
     pub fn receive_sequence(&self, sequence: u64) {
         match sequence {
             POOL_UPDATE_MARKER => self.accepts_updates.store(true, Relaxed),
-            _ => self.missing_sequences.extend_to(sequence),
+            _ => self.missing_offers.record_sequence(sequence),
         }
         self.feed_changes.notify_one();
     }
@@ -85,7 +89,7 @@ impl RelayState {
         if !self.is_selected_by_peer.swap(update.is_selected, Relaxed) && update.is_selected {
             self.feed_changes.notify_one();
         }
-        self.inbox.queue_update(handle.pool(), update, &self.missing_sequences);
+        self.inbox.queue_update(handle.pool(), update, &self.missing_offers);
     }
 }
 
@@ -114,7 +118,7 @@ fn run_batch(handle: &NodeHandle) {
         if peer.is_outbound()
             || inbound_start_time.get_or_insert_with(Instant::now).elapsed() < INBOUND_TIME_LIMIT
         {
-            peer.relay.inbox.apply_updates(handle, get_origin(peer), &peer.relay.missing_sequences);
+            peer.relay.inbox.apply_updates(handle, get_origin(peer), &peer.relay.missing_offers);
         }
     }
     // What arrives after this call schedules its own batch.

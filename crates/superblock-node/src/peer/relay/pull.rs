@@ -3,7 +3,10 @@
 use std::{
     collections::HashMap,
     convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -24,12 +27,12 @@ use crate::{
     chain_service::contains_block,
     peer::{
         Peer, PeerError, Violation,
-        protocol::{PeerRequest, PeerResponse, PoolUpdate},
+        protocol::{MAXIMUM_BATCH_LENGTH, PeerRequest, PeerResponse},
     },
-    pool::{Origin, RankClass},
+    pool::{Offer, Origin, RankClass, ShortId},
 };
 
-/// The pause between two id lists, which batches transactions and limits a peer's rate.
+/// The pause between two lists of ids, which batches transactions and limits a peer's rate.
 const LIST_INTERVAL: Duration = Duration::from_millis(50);
 /// The pause before the same ids are requested again, after the chain could not be searched.
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
@@ -39,32 +42,39 @@ const CHAIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a download of several blocks delays one request for transactions.
 const MAXIMUM_DOWNLOAD_WAIT: Duration = Duration::from_secs(30);
 
-/// The sequence numbers of a peer whose ids must be listed.
+/// A peer announces about half as many at a time, and repeats them after each block.
+const MAXIMUM_MISSING_COUNT: usize = 4 * MAXIMUM_BATCH_LENGTH;
+
+/// What must be requested from one peer.
 #[derive(Default)]
-pub(super) struct MissingSequences {
-    /// The number after which they start, if that is not the end of the last list, and the last number.
-    range: Mutex<(Option<u64>, u64)>,
+pub(super) struct MissingOffers {
+    /// The lowest class first, so that a flood delays no payment.
+    offers: Mutex<Vec<Offer>>,
+    /// The last `PoolSequence` of a node of 0.4.0.
+    sequence: AtomicU64,
     changes: Notify,
 }
 
-impl MissingSequences {
-    /// Adds all numbers from the end of the last list up to `sequence`.
-    pub fn extend_to(&self, sequence: u64) {
-        self.range.lock().1 = sequence;
+impl MissingOffers {
+    pub fn record_sequence(&self, sequence: u64) {
+        if self.sequence.swap(sequence, Relaxed) != sequence {
+            self.changes.notify_one();
+        }
+    }
+
+    pub fn add_offers(&self, new_offers: impl IntoIterator<Item = Offer>) {
+        let mut offers = self.offers.lock();
+        offers.extend(new_offers);
+        offers.sort_by_key(|(class, _)| *class);
+        offers.truncate(MAXIMUM_MISSING_COUNT);
         self.changes.notify_one();
     }
 
-    /// Adds the numbers that `update` covers.
-    pub fn add_range(&self, update: &PoolUpdate) {
-        let (after_sequence, last_sequence) = &mut *self.range.lock();
-        *after_sequence = Some(update.after_sequence.min(after_sequence.unwrap_or(u64::MAX)));
-        *last_sequence = update.last_sequence.max(*last_sequence);
-        self.changes.notify_one();
-    }
-
-    async fn take_range(&self) -> (Option<u64>, u64) {
-        self.changes.notified().await;
-        std::mem::take(&mut self.range.lock())
+    fn take_batch(&self) -> Vec<Offer> {
+        let mut offers = self.offers.lock();
+        let rest = offers.get(MAXIMUM_BATCH_LENGTH..).unwrap_or_default().to_vec();
+        offers.truncate(MAXIMUM_BATCH_LENGTH);
+        std::mem::replace(&mut offers, rest)
     }
 }
 
@@ -82,48 +92,68 @@ impl TransactionRelay {
         handle: &NodeHandle,
         peer: &Arc<Peer>,
     ) -> Result<Infallible, PeerError> {
-        let mut copied_sequence = 0;
+        let (missing, mut copied_sequence) = (&peer.relay.missing_offers, 0);
         loop {
-            let (after_sequence, announced_sequence) = peer.relay.missing_sequences.take_range().await;
-            copied_sequence = after_sequence.unwrap_or(copied_sequence);
-            while copied_sequence < announced_sequence {
-                match self.copy_transactions(handle, peer, copied_sequence).await {
-                    Ok(last_sequence) => copied_sequence = last_sequence.unwrap_or(announced_sequence),
-                    Err(SubmitError::Invalid(error)) => return Err(Violation::from(error).into()),
-                    Err(_) => sleep(RETRY_INTERVAL).await,
-                }
-                sleep(LIST_INTERVAL).await;
+            let (offers, announced_sequence) = (missing.take_batch(), missing.sequence.load(Relaxed));
+            let result = if !offers.is_empty() {
+                let result =
+                    self.copy_offers(handle, peer, offers.clone(), PeerRequest::OfferedTransactions).await;
+                result.inspect_err(|_| missing.add_offers(offers))
+            } else if announced_sequence > copied_sequence {
+                let result = self.copy_list(handle, peer, copied_sequence).await;
+                result.map(|last_sequence| copied_sequence = last_sequence.unwrap_or(announced_sequence))
+            } else {
+                missing.changes.notified().await;
+                continue;
+            };
+            match result {
+                Ok(()) => sleep(LIST_INTERVAL).await,
+                Err(SubmitError::Invalid(error)) => return Err(Violation::from(error).into()),
+                Err(_) => sleep(RETRY_INTERVAL).await,
             }
         }
     }
 
-    /// Copies one list of ids above `after_sequence`, and returns its last sequence number.
-    async fn copy_transactions(
+    /// Copies one list of ids above `after_sequence` from a node of 0.4.0, and returns its last sequence number.
+    async fn copy_list(
         &self,
         handle: &NodeHandle,
         peer: &Arc<Peer>,
         after_sequence: u64,
     ) -> Result<Option<u64>, SubmitError> {
         wait_for_chain(handle, peer).await;
-        let PeerResponse::TransactionIds(mut entries) =
+        let PeerResponse::TransactionIds(entries) =
             peer.send_request(PeerRequest::TransactionIds(after_sequence)).await
         else {
             return Ok(None);
         };
+        let ids: HashMap<ShortId, Hash> = entries.iter().map(|(_, id)| (id.into(), *id)).collect();
+        let offers = entries.iter().map(|(sequence, id)| (RankClass::from_sequence(*sequence), id.into()));
+        let build_request =
+            |short_ids: Vec<ShortId>| PeerRequest::Transactions(short_ids.iter().map(|id| ids[id]).collect());
+        self.copy_offers(handle, peer, offers.collect(), build_request).await?;
+        Ok(entries.last().map(|(sequence, _)| *sequence))
+    }
+
+    /// Requests those of `entries` that are unknown, except while another peer is delivering them.
+    async fn copy_offers(
+        &self,
+        handle: &NodeHandle,
+        peer: &Arc<Peer>,
+        mut entries: Vec<Offer>,
+        build_request: impl Fn(Vec<ShortId>) -> PeerRequest,
+    ) -> Result<(), SubmitError> {
         let worker = if peer.is_outbound() { &self.outbound_worker } else { &self.inbound_worker };
         let origin = get_origin(peer);
-        let (last_sequence, mut transactions) = (entries.last().map(|(sequence, _)| *sequence), Vec::new());
+        let mut transactions = Vec::new();
         let (mut answered_count, mut reservation, mut wait_duration) = (0, None, Duration::ZERO);
         while !entries.is_empty() {
             let job_handle = handle.clone();
             let add_response = move || {
                 let handle = job_handle;
-                let sequences: HashMap<Hash, u64> =
-                    entries.drain(..answered_count).map(|(sequence, id)| (id, sequence)).collect();
-                insert_transactions(&handle, origin, transactions, &sequences)?;
-                entries.retain(|(sequence, id)| {
-                    !handle.pool().add_offer(id, origin, RankClass::from_sequence(*sequence))
-                });
+                let classes = entries.drain(..answered_count).map(|(class, id)| (id, class)).collect();
+                insert_transactions(&handle, origin, transactions, &classes)?;
+                handle.pool().add_short_offers(&mut entries, origin);
                 Ok::<_, SubmitError>(entries)
             };
             entries = worker.run_job(add_response).await?;
@@ -134,9 +164,8 @@ impl TransactionRelay {
             wait_for_chain(handle, peer).await;
             wait_for_downloads(handle).await;
             // Another peer may have delivered some of the transactions since the job.
-            let has_pooled_id =
-                |entries: &[(u64, Hash)]| handle.pool().contains_any(entries.iter().map(|(_, id)| id));
-            while reservation.is_none() && !has_pooled_id(&entries) {
+            let ids = Vec::from_iter(entries.iter().map(|(_, id)| *id));
+            while reservation.is_none() && handle.pool().count_pending(&ids) == 0 {
                 reservation = Some(self.requested_ids.reserve_ids(peer, &mut entries, wait_duration))
                     .filter(|reservation| !reservation.ids.is_empty());
                 if reservation.is_none() {
@@ -148,13 +177,13 @@ impl TransactionRelay {
                 (answered_count, transactions) = (0, Vec::new());
                 continue;
             };
-            let request = PeerRequest::Transactions(reservation.ids.clone());
+            let request = build_request(reservation.ids.clone());
             (answered_count, transactions) = match peer.send_request(request).await {
                 PeerResponse::Transactions { id_count, transactions } => (id_count, transactions),
                 _ => break,
             };
         }
-        Ok(last_sequence)
+        Ok(())
     }
 }
 
@@ -203,17 +232,17 @@ async fn wait_for_downloads(handle: &NodeHandle) {
     }
 }
 
-/// Queues those of `transactions` that were requested, which are the ones in `sequences`.
+/// Queues those of `transactions` that were requested, which are the ones in `classes`.
 fn insert_transactions(
     handle: &NodeHandle,
     origin: Origin,
     transactions: Vec<Transaction>,
-    sequences: &HashMap<Hash, u64>,
+    classes: &HashMap<ShortId, RankClass>,
 ) -> Result<(), SubmitError> {
     for transaction in transactions {
         transaction.check_size()?;
-        let Some(&sequence) = sequences.get(&transaction.compute_id()) else { continue };
-        insert_transaction(handle, transaction, origin, RankClass::from_sequence(sequence))?;
+        let Some(&class) = classes.get(&ShortId::from(&transaction.compute_id())) else { continue };
+        insert_transaction(handle, transaction, origin, class)?;
     }
     Ok(())
 }

@@ -3,10 +3,12 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use superblock_chain::Hash;
 use tokio::time::Instant;
 
-use crate::peer::Peer;
+use crate::{
+    peer::Peer,
+    pool::{Offer, ShortId},
+};
 
 /// A transfer is stalled if it receives fewer bytes in this time.
 pub(super) const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,11 +51,11 @@ struct Transfer {
 }
 
 #[derive(Default)]
-pub(super) struct RequestedIds(Mutex<HashMap<Hash, Arc<Transfer>>>);
+pub(super) struct RequestedIds(Mutex<HashMap<ShortId, Arc<Transfer>>>);
 
 /// The ids of one request, for which other peers wait until this value is dropped.
 pub(super) struct IdReservation<'a> {
-    pub ids: Vec<Hash>,
+    pub ids: Vec<ShortId>,
     requested_ids: &'a RequestedIds,
     transfer: Arc<Transfer>,
 }
@@ -64,7 +66,7 @@ impl RequestedIds {
     pub fn reserve_ids(
         &self,
         peer: &Arc<Peer>,
-        entries: &mut Vec<(u64, Hash)>,
+        entries: &mut Vec<Offer>,
         wait_duration: Duration,
     ) -> IdReservation<'_> {
         let minimum_wait = peer.estimate_delay() * LATENCY_FACTOR;

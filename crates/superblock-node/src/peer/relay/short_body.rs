@@ -36,13 +36,19 @@ pub(crate) async fn request_block_data(
 }
 
 /// Returns `None` if the result does not have `payload_root`, which a collision of short ids can cause.
-async fn rebuild_body(handle: &NodeHandle, peer: &Peer, height: u64, payload_root: Hash) -> Option<PeerResponse> {
+async fn rebuild_body(
+    handle: &NodeHandle,
+    peer: &Peer,
+    height: u64,
+    payload_root: Hash,
+) -> Option<PeerResponse> {
     let ids = match peer.send_request(PeerRequest::ShortBody(height, payload_root)).await {
         PeerResponse::ShortBody(ids) => ids,
         response => return Some(response),
     };
     let slots = handle.pool().find_transactions(&ids)?;
-    let indexes = Vec::from_iter((0..).zip(&slots).filter(|(_, slot)| slot.is_none()).map(|(index, _)| index));
+    let indexes =
+        Vec::from_iter((0..).zip(&slots).filter(|(_, slot)| slot.is_none()).map(|(index, _)| index));
     let mut missing = Vec::new().into_iter();
     if !indexes.is_empty() {
         match peer.send_request(PeerRequest::BodyPart(height, payload_root, indexes)).await {
@@ -50,9 +56,12 @@ async fn rebuild_body(handle: &NodeHandle, peer: &Peer, height: u64, payload_roo
             response => return Some(response),
         }
     }
-    let body: Vec<_> = slots.into_iter().map(|slot| slot.or_else(|| missing.next())).collect::<Option<_>>()?;
-    run_blocking(move || (payload::compute_root(&body) == payload_root).then(|| PeerResponse::Bodies(vec![body])))
-        .await
+    let body: Vec<_> =
+        slots.into_iter().map(|slot| slot.or_else(|| missing.next())).collect::<Option<_>>()?;
+    run_blocking(move || {
+        (payload::compute_root(&body) == payload_root).then(|| PeerResponse::Bodies(vec![body]))
+    })
+    .await
 }
 
 /// Returns the response to [`PeerRequest::ShortBody`].
