@@ -13,6 +13,7 @@ mod descriptors;
 pub mod drawing;
 pub mod duration;
 mod events;
+mod experiment;
 mod handle;
 pub mod http;
 mod lost_peers;
