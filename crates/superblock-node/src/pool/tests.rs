@@ -1,4 +1,4 @@
-use std::{collections::HashSet, net::IpAddr, ops::Range};
+use std::{collections::{BTreeMap, HashSet}, net::IpAddr, ops::Range};
 
 use superblock_chain::{Consensus, MemoryChain, Parameters, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_store::DirectoryLock;
@@ -298,6 +298,73 @@ fn two_blocks_are_announced_once_per_tip() {
     assert_eq!(announced_ids, ids[16..48]);
     assert!(sequences[0] > old_sequences[31]);
     assert_eq!(fixture.pool.get_last_sequence(), sequences[31]);
+}
+
+#[test]
+fn transactions_that_arrive_one_at_a_time_get_the_classes_of_a_whole_ranking() {
+    let create_origins: [fn(u8) -> Origin; 3] = [
+        |_| Origin::OutboundPeer([30, 0, 0, 1].into(), PublicKey([1; 32])),
+        |index| create_wallet([20, index, 0, 1]),
+        |_| Origin::Local,
+    ];
+    for create_origin in create_origins {
+        let [incremental, whole] = [true, false].map(|is_incremental| {
+            let mut fixture = Fixture::new(1);
+            for index in 0..200 {
+                fixture.send(create_origin(index), 1024).unwrap();
+                if is_incremental {
+                    fixture.pool.update_announced_ids();
+                }
+            }
+            let announced = fixture.list_announced().into_iter();
+            BTreeMap::from_iter(announced.map(|(sequence, id)| (id, RankClass::from_sequence(sequence))))
+        });
+        assert_eq!((incremental.len(), incremental), (200, whole));
+    }
+}
+
+#[test]
+fn a_flood_in_small_batches_is_announced_for_two_blocks_and_hides_no_payment() {
+    for origin in [FLOOD, Origin::OutboundPeer([30, 0, 0, 1].into(), PublicKey([1; 32]))] {
+        let mut fixture = Fixture::new(1);
+        for _ in 0..100 {
+            (0..50).for_each(|_| assert!(fixture.send(origin, 256).is_ok()));
+            fixture.pool.update_announced_ids();
+        }
+        assert_eq!(fixture.list_announced().len(), 2 * MAXIMUM_TRANSACTION_COUNT);
+        for index in 0..1000_u16 {
+            let id = fixture.send(create_wallet([40 + (index >> 8) as u8, index as u8, 0, 1]), 256).unwrap();
+            let announced = fixture.list_announced();
+            let (sequence, last_id) = announced[announced.len() - 1];
+            assert_eq!((RankClass::from_sequence(sequence), last_id), (RankClass::default(), id));
+            assert!(announced.len() <= 2304, "{} ids", announced.len());
+        }
+    }
+}
+
+#[test]
+fn a_flood_is_pushed_up_to_two_blocks_per_tip_and_leaves_payments_pushed() {
+    let mut fixture = Fixture::new(1);
+    let list_pushed_ids = |fixture: &Fixture, after_sequence| {
+        let mut ids = Vec::new();
+        fixture.pool.update_announced_ids();
+        fixture.pool.visit_announced(after_sequence, |_, id, transaction| {
+            ids.extend(transaction.map(|_| *id));
+            true
+        });
+        ids
+    };
+    let mut pushed_count = 0;
+    for prefix in 0..8 {
+        let sequence = fixture.pool.get_last_sequence();
+        (0..256).for_each(|_| assert!(fixture.send(create_wallet([20, prefix, 0, 1]), 2048).is_ok()));
+        pushed_count += list_pushed_ids(&fixture, sequence).len();
+    }
+    assert_eq!(pushed_count * 2048, 2 * MAXIMUM_PAYLOAD_BYTES);
+    let (sequence, id) = (fixture.pool.get_last_sequence(), fixture.send(HONEST, 256).unwrap());
+    assert_eq!(list_pushed_ids(&fixture, sequence), [id]);
+    fixture.mine_block();
+    assert_eq!(list_pushed_ids(&fixture, 0), []);
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod monitor;
 mod network;
 mod pool;
 mod readiness;
+mod relay;
 mod replicas;
 mod scripted_peer;
 mod slow_downloads;
