@@ -13,7 +13,6 @@ mod descriptors;
 pub mod drawing;
 pub mod duration;
 mod events;
-mod experiment;
 mod handle;
 pub mod http;
 mod lost_peers;

@@ -312,7 +312,6 @@ impl Exchange<'_> {
                 message = pool_feed.wait_for_message() => message,
             };
             let bytes = encode(&message);
-            crate::experiment::record_message(&message, bytes.len());
             drop(message);
             for fragment in split_fragments(&bytes) {
                 PeerError::apply_timeout("completed write", self.timeout, writer.write_fragment(fragment))

@@ -110,7 +110,7 @@ impl Announcements {
         let class = RankClass::from_rank(ranked.rank).max(queues.compute_least_class(ranked.entry));
         let pushed_byte_count = &mut self.pushed_byte_counts[usize::from(class.is_backlogged())];
         let is_pushed = ranked.key > self.last_key
-            && byte_count <= MAXIMUM_PUSHED_TRANSACTION_BYTES * crate::experiment::SETTINGS[2]
+            && byte_count <= MAXIMUM_PUSHED_TRANSACTION_BYTES
             && *pushed_byte_count + byte_count <= ANNOUNCED_WEIGHT;
         *pushed_byte_count += if is_pushed { byte_count } else { 0 };
         self.last_sequence = class.to_sequence(self.last_sequence);

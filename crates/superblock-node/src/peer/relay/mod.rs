@@ -98,7 +98,7 @@ pub(crate) async fn relay_transactions(handle: NodeHandle) {
     let (worker, mut earliest_time) = (ThrottledWorker::default(), Instant::now());
     loop {
         handle.pool().update_timer.wait_for_update(earliest_time).await;
-        earliest_time = Instant::now() + BATCH_INTERVAL * crate::experiment::SETTINGS[0] as u32 / 100;
+        earliest_time = Instant::now() + BATCH_INTERVAL;
         let job_handle = handle.clone();
         worker.run_job(move || run_batch(&job_handle)).await;
         for peer in handle.list_connections() {
@@ -136,7 +136,7 @@ fn select_push_links(mut peers: Vec<Arc<Peer>>) {
     peers.retain(|peer| peer.relay.accepts_updates.load(Relaxed));
     peers.sort_unstable_by_key(|peer| (!peer.is_outbound(), peer.relay.selection_order));
     for (index, peer) in peers.iter().enumerate() {
-        let is_selected = index < SELECTED_PEER_COUNT * crate::experiment::SETTINGS[1] / 2;
+        let is_selected = index < SELECTED_PEER_COUNT;
         if peer.relay.is_selected.swap(is_selected, Relaxed) != is_selected {
             peer.relay.feed_changes.notify_one();
         }

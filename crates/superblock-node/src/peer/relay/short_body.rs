@@ -26,7 +26,6 @@ pub(crate) async fn request_block_data(
     let start_time = Instant::now();
     if let PeerRequest::Bodies(blocks) = &request
         && let [(height, payload_root)] = blocks[..]
-        && crate::experiment::SETTINGS[3] == 1
         && peer.relay.accepts_updates.load(Relaxed)
         && matches!(height.checked_sub(handle.load_snapshot().tip().height), Some(0 | 1))
         && let Some(response) = rebuild_body(handle, peer, height, payload_root).await
