@@ -1,4 +1,8 @@
-use std::{collections::{BTreeMap, HashSet}, net::IpAddr, ops::Range};
+use std::{
+    collections::{BTreeMap, HashSet},
+    net::IpAddr,
+    ops::Range,
+};
 
 use superblock_chain::{Consensus, MemoryChain, Parameters, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_store::DirectoryLock;

@@ -64,7 +64,10 @@ impl RelayPeer {
     }
 
     async fn read_request(&mut self) -> PeerRequest {
-        self.find_message(|message| if let Message::Request(request) = message { Some(request) } else { None }).await
+        self.find_message(
+            |message| if let Message::Request(request) = message { Some(request) } else { None },
+        )
+        .await
     }
 
     /// Returns the next update that is not empty.
@@ -75,13 +78,18 @@ impl RelayPeer {
 
     async fn push_transactions(&mut self, transactions: &[Transaction]) {
         let transactions = transactions.iter().map(|body| (RankClass::default(), body.clone())).collect();
-        self.write_message(Message::PoolUpdate(PoolUpdate { is_push_link: true, transactions, ..Default::default() }))
-            .await;
+        self.write_message(Message::PoolUpdate(PoolUpdate {
+            is_push_link: true,
+            transactions,
+            ..Default::default()
+        }))
+        .await;
     }
 
     async fn offer_transactions(&mut self, transactions: &[Transaction], is_push_link: bool) {
         let offers = transactions.iter().map(|body| (RankClass::default(), compute_short_id(body))).collect();
-        self.write_message(Message::PoolUpdate(PoolUpdate { is_push_link, offers, ..Default::default() })).await;
+        self.write_message(Message::PoolUpdate(PoolUpdate { is_push_link, offers, ..Default::default() }))
+            .await;
     }
 
     /// Answers requests from `transactions` until it has delivered `count` of them.
@@ -92,8 +100,11 @@ impl RelayPeer {
             let is_requested = |transaction: &&Transaction| ids.contains(&compute_short_id(transaction));
             let transactions = Vec::from_iter(transactions.iter().filter(is_requested).cloned());
             count -= transactions.len();
-            self.write_message(Message::Response(PeerResponse::Transactions { id_count: ids.len(), transactions }))
-                .await;
+            self.write_message(Message::Response(PeerResponse::Transactions {
+                id_count: ids.len(),
+                transactions,
+            }))
+            .await;
         }
     }
 }
@@ -123,7 +134,8 @@ async fn short_transaction_is_pushed_to_two_peers_and_announced_to_the_others() 
 
 #[tokio::test]
 async fn transaction_is_only_announced_if_it_is_old_long_or_from_that_peer() {
-    let (chain, [old, long, returned]) = (create_chain(10, 0), [8, 4096, 16].map(|length| build_payment(0, length)));
+    let (chain, [old, long, returned]) =
+        (create_chain(10, 0), [8, 4096, 16].map(|length| build_payment(0, length)));
     let node = start_node(&chain).await;
     let (mut peer, _) = RelayPeer::connect(&node, &chain).await;
     let assert_announced = |update: PoolUpdate, transaction| {
@@ -165,7 +177,8 @@ async fn transaction_that_push_links_withhold_is_requested_from_a_peer_that_anno
 
 #[tokio::test]
 async fn pushed_transactions_that_exceed_the_buffer_are_requested() {
-    let (chain, transactions) = (create_chain(10, 0), Vec::from_iter((0..100).map(|index| build_payment(index, 2048))));
+    let (chain, transactions) =
+        (create_chain(10, 0), Vec::from_iter((0..100).map(|index| build_payment(index, 2048))));
     let node = start_node(&chain).await;
     let (mut peer, _) = RelayPeer::connect(&node, &chain).await;
     peer.push_transactions(&transactions).await;
@@ -177,7 +190,8 @@ async fn pushed_transactions_that_exceed_the_buffer_are_requested() {
 async fn invalid_updates_are_penalized() {
     let chain = create_chain(10, 0);
     let node = start_node(&chain).await;
-    let batches = [vec![build_payment(0, 0)], vec![build_payment(0, 17 << 10)], vec![build_payment(0, 8); 1025]];
+    let batches =
+        [vec![build_payment(0, 0)], vec![build_payment(0, 17 << 10)], vec![build_payment(0, 8); 1025]];
     for (penalty_count, transactions) in (1..).zip(batches) {
         let (mut peer, _) = RelayPeer::connect(&node, &chain).await;
         peer.push_transactions(&transactions).await;
@@ -200,10 +214,14 @@ async fn peer_without_the_marker_can_list_and_request_a_transaction() {
     let (sequence, id) = (peer.find_message(select_sequence).await, transaction.compute_id());
     for (request, expected) in [
         (PeerRequest::TransactionIds(POOL_UPDATE_MARKER), PeerResponse::TransactionIds(vec![(sequence, id)])),
-        (PeerRequest::Transactions(vec![id]), PeerResponse::Transactions { id_count: 1, transactions: vec![transaction] }),
+        (
+            PeerRequest::Transactions(vec![id]),
+            PeerResponse::Transactions { id_count: 1, transactions: vec![transaction] },
+        ),
     ] {
         peer.write_message(Message::Request(request)).await;
-        let response = peer.find_message(|message| matches!(message, Message::Response(_)).then_some(message)).await;
+        let response =
+            peer.find_message(|message| matches!(message, Message::Response(_)).then_some(message)).await;
         assert_eq!(response, Message::Response(expected));
     }
 }
@@ -225,11 +243,14 @@ async fn transactions_cross_a_line_of_nodes_whose_middle_starts_late() {
 
 /// Announces a block of 100 transactions, of which the node lacks those at 7 and 90, and returns its requests for them.
 async fn serve_next_block(change_response: impl Fn(&mut PeerResponse)) -> Vec<PeerRequest> {
-    let (mut chain, transactions) = (create_chain(10, 1), Vec::from_iter((0..100).map(|index| build_payment(index, 256))));
+    let (mut chain, transactions) =
+        (create_chain(10, 1), Vec::from_iter((0..100).map(|index| build_payment(index, 256))));
     let node = start_node(&chain).await;
     let (mut peer, _) = RelayPeer::connect(&node, &chain).await;
     let missing_indexes = HashSet::from([7, 90]);
-    (0..100).filter(|index| !missing_indexes.contains(index)).for_each(|index| submit_transaction(&node, &transactions[index]));
+    (0..100)
+        .filter(|index| !missing_indexes.contains(index))
+        .for_each(|index| submit_transaction(&node, &transactions[index]));
     chain.mine_block(chain.state().tip().header.timestamp + BLOCK_INTERVAL, transactions);
     peer.write_message(Message::Announcement(Announcement::read(&chain, SyncStatus::Ready).unwrap())).await;
     let mut requests = Vec::new();

@@ -2,16 +2,18 @@
 
 use std::{pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::Sleep;
 
 use super::select_push_links;
 use crate::{
     NodeHandle,
+    clock::compute_aligned_deadline,
     peer::{
         Peer,
         protocol::{MAXIMUM_BATCH_LENGTH, Message, POOL_UPDATE_MARKER, PoolUpdate},
     },
     pool::{RankClass, ShortId},
+    sleep_aligned,
 };
 
 /// The longest time until a peer hears of a transaction.
@@ -41,7 +43,7 @@ impl<'a> PoolFeed<'a> {
             node,
             peer,
             interval,
-            timer: Box::pin(sleep(interval)),
+            timer: Box::pin(sleep_aligned(interval)),
             has_sent_marker: false,
             sent_sequence: 0,
             sent_selection: None,
@@ -62,7 +64,7 @@ impl<'a> PoolFeed<'a> {
                     () = self.peer.relay.feed_changes.notified() => false,
                 };
             if let Some(message) = self.build_message(is_due) {
-                self.timer.as_mut().reset(Instant::now() + self.interval);
+                self.timer.as_mut().reset(compute_aligned_deadline(self.interval));
                 return message;
             }
         }
