@@ -101,6 +101,13 @@ impl ProofHeader {
         }
     }
 
+    /// Returns whether `interlink` equals [`Self::build_next_interlink`], without allocating.
+    pub(crate) fn precedes(&self, interlink: &Interlink) -> bool {
+        let entry = InterlinkEntry { hash: self.hash, level: self.level };
+        let older = self.interlink.skip_below(self.level.saturating_add(1));
+        interlink.0.as_deref().map(|(first, rest)| (first, rest)) == Some((&entry, older))
+    }
+
     /// Returns the known interlink of the next proof header.
     pub(crate) fn build_next_interlink(&self) -> Interlink {
         self.interlink.push(InterlinkEntry { hash: self.hash, level: self.level })

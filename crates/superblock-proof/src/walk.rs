@@ -24,11 +24,12 @@ impl HeaderPool {
         Self { initial, added: HashMap::new() }
     }
 
-    fn find_header(&self, hash: &Hash) -> Option<&ProofHeader> {
-        let initial = self
-            .initial
-            .as_ref()
-            .and_then(|proof| proof.headers().iter().find(|header| header.hash == *hash));
+    /// The search starts at `expected_height`, and goes down.
+    fn find_header(&self, hash: &Hash, expected_height: u64) -> Option<&ProofHeader> {
+        let initial = self.initial.as_ref().and_then(|proof| {
+            let (lower, higher) = proof.headers().split_at(proof.count_up_to(expected_height));
+            lower.iter().rev().chain(higher).find(|header| header.hash == *hash)
+        });
         initial.into_iter().chain(self.added.get(hash)).min_by_key(|header| header.witness.tag)
     }
 
@@ -102,7 +103,8 @@ impl ProofWalk {
     /// shows that the tip's chain is invalid.
     pub fn extend_from_pool(&mut self, consensus: &Consensus, pool: &HeaderPool) -> Result<(), ProofError> {
         while let Some(hash) = self.expected_hash {
-            let result = match pool.find_header(&hash) {
+            let height = self.headers.last().map_or(u64::MAX, |newer| newer.header.height);
+            let result = match pool.find_header(&hash, height) {
                 Some(header) => self.push_header(consensus, header),
                 None if hash == consensus.genesis().hash => {
                     self.push_header(consensus, &ProofHeader::from_genesis(consensus))
@@ -129,7 +131,7 @@ impl ProofWalk {
         if let Some(newer) = self.headers.last() {
             consensus.check_pair(&header.header, &newer.header)?;
             let is_parent = header.header.height + 1 == newer.header.height;
-            if is_parent != (newer.witness.tag == 0) || header.build_next_interlink() != newer.interlink {
+            if is_parent != (newer.witness.tag == 0) || !header.precedes(&newer.interlink) {
                 return Err(ProofError::InconsistentInterlink { height: newer.header.height });
             }
         }
