@@ -170,8 +170,8 @@ fn run_load(arguments: &Arguments, devnet: &Devnet, history_path: &Path) -> Resu
         chain: Some(StoreView::open(devnet.history_directory())?),
         seed: rand::random(),
     };
-    let (recorder, runtime) = (Recorder::create(history_path)?, tokio::runtime::Runtime::new()?);
-    let load = Load::start(options, &recorder, runtime.handle())?;
+    let recorder = Recorder::create(history_path)?;
+    let load = Load::start(options, &recorder)?;
     let urls: Vec<_> = devnet.nodes[..arguments.node_count].iter().map(|node| node.get_http_url()).collect();
     wait_until_idle(&urls)?;
     if arguments.cold {

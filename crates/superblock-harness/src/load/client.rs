@@ -21,8 +21,8 @@ use super::{
     outages::{FilteredSocket, UnreachableKeys, filter_dialer},
     payments::Confirmations,
     peers::AddressBook,
-    sockets::SharedSocket,
     stored_chains::StoredChains,
+    threads::get_thread_socket,
 };
 
 /// The reason of a sync that was not started, because the process has too many clients.
@@ -34,8 +34,6 @@ pub(super) struct LoadContext {
     pub network: NetworkFile,
     pub address_book: Arc<AddressBook>,
     pub unreachable_keys: UnreachableKeys,
-    /// A client uses one of them.
-    pub sockets: Vec<Arc<SharedSocket>>,
     pub connector: Arc<Connector>,
     pub recorder: Recorder,
     pub observer: Arc<Observer>,
@@ -206,14 +204,14 @@ impl GroupContext {
 
     /// Returns an environment whose traffic shares one new link, unless nothing is shaped.
     pub(super) fn create_environment(&self, link: LinkProfile, seed: u64) -> Environment {
-        let LoadContext { address_book, sockets, connector, unreachable_keys, .. } = &*self.load;
-        let (socket, keys) = (sockets[seed as usize % sockets.len()].clone(), unreachable_keys.clone());
+        let LoadContext { address_book, connector, unreachable_keys, .. } = &*self.load;
+        let keys = unreachable_keys.clone();
         let source = self.settings.source_network.map(|network| {
             network.network() | (network.hostmask() & Ipv4Addr::from_bits((seed >> 32) as u32))
         });
         let create_socket = move || -> Box<dyn DatagramSocket> {
             Box::new(FilteredSocket {
-                inner: socket.create_client_socket(source),
+                inner: get_thread_socket().create_client_socket(source),
                 unreachable_keys: keys.clone(),
             })
         };

@@ -14,6 +14,7 @@ mod replies;
 mod scheduler;
 mod sockets;
 mod stored_chains;
+mod threads;
 
 use std::{
     path::PathBuf,
@@ -39,7 +40,7 @@ use superblock_checker::recording::{LoadRecord, Record, Recorder};
 use superblock_client::Environment;
 use superblock_testkit::interrupt::Interrupt;
 use superblock_wire::NetworkFile;
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::sync::Semaphore;
 
 use self::{
     client::{GroupContext, LoadContext},
@@ -48,8 +49,8 @@ use self::{
     payments::Confirmations,
     peers::AddressBook,
     scheduler::{Arrivals, Command, Scheduler},
-    sockets::SharedSocket,
     stored_chains::StoredChains,
+    threads::ClientThread,
 };
 
 const MAXIMUM_RUNNING_CLIENTS: usize = 500_000;
@@ -72,17 +73,18 @@ pub struct LoadOptions {
     pub seed: u64,
 }
 
-/// A running load. Dropping it stops the arrivals.
+/// A running load. Dropping it cancels its clients.
 pub struct Load {
     commands: Sender<(Instant, Command)>,
     scheduler: JoinHandle<()>,
     permits: Arc<Semaphore>,
+    _threads: Vec<ClientThread>,
 }
 
 impl Load {
-    /// Starts each group at its initial rate. The clients run on `runtime`.
-    pub fn start(options: LoadOptions, recorder: &Recorder, runtime: &Handle) -> anyhow::Result<Self> {
-        Self::start_with_outages(options, UnreachableKeys::default(), recorder, runtime)
+    /// Starts each group at its initial rate.
+    pub fn start(options: LoadOptions, recorder: &Recorder) -> anyhow::Result<Self> {
+        Self::start_with_outages(options, UnreachableKeys::default(), recorder)
     }
 
     /// Like [`Self::start`]. The caller may change `unreachable_keys` at any time.
@@ -90,11 +92,14 @@ impl Load {
         options: LoadOptions,
         unreachable_keys: UnreachableKeys,
         recorder: &Recorder,
-        runtime: &Handle,
     ) -> anyhow::Result<Self> {
         superblock_wire::enable_signature_cache();
         let mut random = Pcg64Mcg::seed_from_u64(options.seed);
-        let contexts = build_group_contexts(options, unreachable_keys, recorder, runtime, &mut random)?;
+        let contexts = build_group_contexts(options, unreachable_keys, recorder, &mut random)?;
+        let threads = (0..thread::available_parallelism()?.get()).map(|_| ClientThread::start());
+        let threads =
+            threads.collect::<Result<Vec<_>, _>>().context("cannot start a thread with a UDP socket")?;
+        let runtimes = threads.iter().map(|thread| thread.runtime.clone()).collect();
         let start = Instant::now();
         let groups = contexts.into_iter().map(|context| {
             let (random, rate) = (Pcg64Mcg::seed_from_u64(random.random()), context.settings.rate);
@@ -103,10 +108,14 @@ impl Load {
             arrivals
         });
         let permits = Arc::new(Semaphore::new(MAXIMUM_RUNNING_CLIENTS));
-        let scheduler =
-            Scheduler { groups: groups.collect(), runtime: runtime.clone(), permits: permits.clone() };
+        let scheduler = Scheduler { groups: groups.collect(), runtimes, permits: permits.clone() };
         let (commands, receiver) = mpsc::channel();
-        Ok(Self { commands, scheduler: thread::spawn(move || scheduler.run(&receiver)), permits })
+        Ok(Self {
+            commands,
+            scheduler: thread::spawn(move || scheduler.run(&receiver)),
+            permits,
+            _threads: threads,
+        })
     }
 
     /// Changes the syncs per second of the group with index `group`.
@@ -140,7 +149,6 @@ fn build_group_contexts(
     LoadOptions { executable, network, peers, groups, chain, .. }: LoadOptions,
     unreachable_keys: UnreachableKeys,
     recorder: &Recorder,
-    runtime: &Handle,
     random: &mut Pcg64Mcg,
 ) -> anyhow::Result<Vec<GroupContext>> {
     let id = compute_id([rand::random::<u64>()]);
@@ -152,14 +160,11 @@ fn build_group_contexts(
         peers: address_book.list_addresses(),
         monitors: address_book.monitors.iter().map(|monitor| monitor.key).collect(),
     }));
-    let _context = runtime.enter();
-    let sockets = (0..runtime.metrics().num_workers()).map(|_| SharedSocket::bind().map(Arc::new));
     let load = Arc::new(LoadContext {
         id,
         connector: Arc::new(Connector::new(executable).context("cannot raise the descriptor limit")?),
         address_book,
         unreachable_keys,
-        sockets: sockets.collect::<Result<_, _>>().context("cannot bind a UDP socket")?,
         recorder: recorder.clone(),
         observer: Arc::new(Observer::new(network.consensus.clone(), recorder.clone())),
         network,

@@ -1,6 +1,7 @@
 //! Starts clients at their scheduled times, however many are still running.
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         mpsc::{Receiver, RecvTimeoutError},
@@ -41,7 +42,8 @@ impl Arrivals {
 /// Runs on a thread of its own, so that busy clients cannot delay the schedule.
 pub(super) struct Scheduler {
     pub groups: Vec<Arrivals>,
-    pub runtime: Handle,
+    /// Clients run on them in turn.
+    pub runtimes: VecDeque<Handle>,
     /// One permit per client that may run at once.
     pub permits: Arc<Semaphore>,
 }
@@ -85,8 +87,10 @@ impl Scheduler {
         let Ok(permit) = self.permits.clone().try_acquire_owned() else {
             return context.record_skipped_client(scheduled_us);
         };
-        self.runtime.spawn(async move {
-            context.run_client(scheduled_us, seed).await;
+        self.runtimes.rotate_left(1);
+        self.runtimes[0].spawn(async move {
+            // The box is allocated and freed on the client's thread.
+            Box::pin(context.run_client(scheduled_us, seed)).await;
             drop(permit);
         });
     }

@@ -47,7 +47,7 @@ pub(super) fn run_timeline(
         .map(|node| sample_problems(&network.devnet.nodes[node], network.recorder.clone()))
         .collect();
     let unreachable_keys = network.unreachable_keys.clone();
-    let load = Load::start_with_outages(options, unreachable_keys, &network.recorder, &network.runtime)?;
+    let load = Load::start_with_outages(options, unreachable_keys, &network.recorder)?;
     let mut timeline = Timeline {
         network,
         groups,

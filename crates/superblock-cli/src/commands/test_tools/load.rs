@@ -194,12 +194,12 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         network,
     };
 
-    let (interrupt, runtime) = (Interrupt::register_signals()?, tokio::runtime::Runtime::new()?);
+    let interrupt = Interrupt::register_signals()?;
     let temporary_directory = tempfile::tempdir()?;
     let history_path = arguments.history.unwrap_or_else(|| temporary_directory.path().join("history.jsonl"));
     let recorder = Recorder::create(&history_path)?;
     let sampler = MetricsSampler::start(arguments.metrics_urls, recorder.clone());
-    let load = Load::start(options, &recorder, runtime.handle())?;
+    let load = Load::start(options, &recorder)?;
     if interrupt.sleep(arguments.duration).is_err() {
         tracing::warn!("interrupted; waiting for the clients that are running");
     }
