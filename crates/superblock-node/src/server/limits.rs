@@ -33,6 +33,8 @@ pub struct ServerLimits {
     pub relay_batch_interval: Duration,
     /// The time from the start of a batch until the claims that it lacks are omitted.
     pub relay_timeout: Duration,
+    /// How long the socket for another relay stays open after its last request, unless clients cause a backlog.
+    pub relay_link_timeout: Duration,
 }
 
 impl Default for ServerLimits {
@@ -51,6 +53,7 @@ impl Default for ServerLimits {
             response_byte_count: 2 << 20,
             relay_batch_interval: Duration::from_millis(50),
             relay_timeout: Duration::from_millis(400),
+            relay_link_timeout: Duration::from_secs(4),
         }
     }
 }

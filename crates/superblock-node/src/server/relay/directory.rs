@@ -7,7 +7,10 @@ use superblock_wire::{
     relay::{KeyPrefix, shorten_key},
 };
 
-use super::{peer::Peer, probes::run_probes};
+use super::{
+    peer::Peer,
+    probes::{ProbeRequests, run_probes},
+};
 use crate::{
     peer_list::{ActiveList, Role},
     server::Server,
@@ -21,6 +24,7 @@ pub(in crate::server) struct Directory {
     /// The sorted key prefixes of `peers`.
     prefixes: Vec<u64>,
     peers: Vec<Arc<Peer>>,
+    pub(super) probe_requests: ProbeRequests,
 }
 
 impl Directory {
@@ -62,7 +66,13 @@ fn update_directory(server: &Server, list: &ActiveList) {
         (u64::from_be_bytes(prefix), peer)
     });
     let (prefixes, peers) = peers.unzip();
-    let directory = Arc::new(Directory { local_key: Some(local_key), local_role, prefixes, peers });
+    let directory = Arc::new(Directory {
+        local_key: Some(local_key),
+        local_role,
+        prefixes,
+        peers,
+        probe_requests: ProbeRequests::default(),
+    });
     server.relay.directory.store(directory.clone());
     server.metrics.record_directory(&directory);
     let metrics = server.metrics.relay();

@@ -9,7 +9,9 @@
 use std::{cmp::Reverse, net::SocketAddr, sync::Arc};
 
 use parking_lot::Mutex;
-use superblock_wire::datagram::{DatagramResponder, MAXIMUM_DATAGRAM_SIZE, PeerRequest};
+use superblock_wire::datagram::{
+    Cookie, DatagramReply, DatagramResponder, MAXIMUM_DATAGRAM_SIZE, PeerRequest,
+};
 use tokio::{
     net::UdpSocket,
     task::JoinSet,
@@ -29,10 +31,10 @@ use crate::{
 
 /// The registrations of one key. One more replaces the least recently used.
 const MAXIMUM_LINK_COUNT: usize = 16;
-/// A registration ends this long after its last authenticated request. Probes renew those of 3,600 machines.
-pub(super) const REGISTRATION_LIFETIME: Duration = Duration::from_secs(3600);
-/// A link closes this long after its last authenticated request and the last backlog.
-const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A registration ends this long after its last authenticated request. Probes renew those of 1,800 machines.
+pub(super) const REGISTRATION_LIFETIME: Duration = Duration::from_secs(2 * 3600);
+/// A link stays open for this long after a backlog.
+const BACKLOG_LINK_DURATION: Duration = Duration::from_secs(60);
 /// The datagrams in one turn that count as a backlog. The smallest default buffer holds three times as many.
 const BACKLOG_DATAGRAM_COUNT: usize = 32;
 /// The least time between two scans for closed links.
@@ -44,10 +46,9 @@ struct Deadlines {
 }
 
 impl Deadlines {
-    /// Returns those after a request at this time.
-    fn new() -> Self {
-        let registration = Instant::now() + REGISTRATION_LIFETIME;
-        Self { registration, link: compute_aligned_deadline(LINK_IDLE_TIMEOUT) }
+    fn record_request(&mut self, link_timeout: Duration) {
+        self.registration = Instant::now() + REGISTRATION_LIFETIME;
+        self.link = self.link.max(compute_aligned_deadline(link_timeout));
     }
 }
 
@@ -109,11 +110,16 @@ impl InboundLinks {
         {
             return None;
         }
-        index.map(|index| registrations.swap_remove(index));
+        match index {
+            Some(index) => drop(registrations.swap_remove(index)),
+            // The sender may have restarted, and lost this node's registration.
+            None => directory.probe_requests.request_probe(request.sender),
+        }
         let link_limit = MAXIMUM_LINK_COUNT.min(get_relay_socket_limit() / directory.get_peers().len());
         registrations.sort_by_cached_key(|registration| Reverse(registration.deadlines.lock().registration));
         registrations.truncate(link_limit.checked_sub(1)?);
-        let deadlines = Arc::new(Mutex::new(Deadlines::new()));
+        let deadlines =
+            Arc::new(Mutex::new(Deadlines { registration: now + REGISTRATION_LIFETIME, link: now }));
         let mut registration = Registration { path, deadlines, reader: JoinSet::new() };
         let result = self.start_reader(socket, peer, &mut registration, Some(request));
         registrations.push(registration);
@@ -127,7 +133,7 @@ impl InboundLinks {
         {
             return;
         }
-        let link_deadline = compute_aligned_deadline(LINK_IDLE_TIMEOUT);
+        let link_deadline = compute_aligned_deadline(BACKLOG_LINK_DURATION);
         for peer in relay.directory.load().get_peers() {
             for registration in peer.inbound_links.lock().remove_expired(Instant::now()) {
                 registration.deadlines.lock().link = link_deadline;
@@ -167,8 +173,16 @@ impl InboundLinks {
     fn build_reply(&self, address: SocketAddr, request: &PeerRequest) -> Vec<u8> {
         let (source, requests) = (NodeSource::load(&self.server), [(address, request.to_client_request())]);
         let mut datagram = Vec::new();
-        self.responder
-            .respond(&source, self.start_time.elapsed(), &requests, |_, reply| datagram = reply.encode());
+        self.responder.respond(&source, self.start_time.elapsed(), &requests, |_, mut reply| {
+            // The repeated cookie tells the sender that it is registered.
+            if let DatagramReply::Claim { cookie, .. } | DatagramReply::Attestation { cookie, .. } =
+                &mut reply
+                && request.cookie != Cookie::default()
+            {
+                *cookie = request.cookie;
+            }
+            datagram = reply.encode();
+        });
         self.server.metrics.relay().served_count.inc();
         datagram
     }
@@ -184,7 +198,7 @@ impl InboundLinks {
         let mut buffer = [0; MAXIMUM_DATAGRAM_SIZE];
         loop {
             if let Some(request) = request.take() {
-                *deadlines.lock() = Deadlines::new();
+                deadlines.lock().record_request(self.server.limits.relay_link_timeout);
                 socket.send(&self.build_reply(address, &request)).await.ok();
             }
             let deadline = deadlines.lock().link;

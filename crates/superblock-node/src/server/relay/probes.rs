@@ -3,47 +3,96 @@
 //! A probe registers the relay's address at a machine, and measures its round trip, before an overload begins.
 //! See `journal/large-lists.md`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use superblock_wire::relay::KeyPrefix;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
 
 use super::{machine::Machine, peer::Peer};
-use crate::{server::Server, sleep_aligned};
+use crate::{clock::compute_aligned_deadline, server::Server, sleep_aligned};
 
-/// The time between two probes of the rotation. A machine that was asked more recently is skipped.
-const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// The first probes of a list have a shorter interval.
-const INITIAL_PROBE_COUNT: usize = 32;
-const INITIAL_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time between two probes of the rotation.
+const PROBE_INTERVAL: Duration = Duration::from_secs(4);
+/// Replaces that for [`FAST_PROBE_COUNT`] probes after each request of the status page, and at the start of a list that they cover.
+const FAST_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const FAST_PROBE_COUNT: usize = 32;
+/// A machine that was asked more recently is not probed.
+const MINIMUM_REQUEST_AGE: Duration = Duration::from_secs(1);
 /// The delays before the repetitions of an unanswered probe.
-const RETRY_DELAY_SECONDS: [u64; 4] = [1, 2, 4, 8];
+const RETRY_DELAY_SECONDS: [u64; 2] = [1, 4];
 /// The peers that one selection examines.
 const MAXIMUM_SCAN_LENGTH: usize = 32;
+
+/// The probes that are needed before their turn.
+#[derive(Default)]
+pub(super) struct ProbeRequests {
+    remaining_fast_count: AtomicUsize,
+    peers: Mutex<BTreeSet<KeyPrefix>>,
+    changes: Notify,
+}
+
+impl ProbeRequests {
+    pub(super) fn request_fast_probes(&self) {
+        self.remaining_fast_count.store(FAST_PROBE_COUNT, Relaxed);
+        self.changes.notify_one();
+    }
+
+    /// Probes the machines of the listed key with `prefix` at once.
+    pub(super) fn request_probe(&self, prefix: KeyPrefix) {
+        self.peers.lock().insert(prefix);
+        self.changes.notify_one();
+    }
+
+    fn get_interval(&self) -> Duration {
+        if self.remaining_fast_count.load(Relaxed) > 0 { FAST_PROBE_INTERVAL } else { PROBE_INTERVAL }
+    }
+}
 
 /// Probes the current directory if that lists the local key, and closes idle sockets. Runs until the future is dropped.
 pub(super) async fn run_probes(server: &Server) {
     let (directory, mut cursor) = (server.relay.directory.load_full(), ProbeCursor::new());
-    let (peers, mut probes) = (directory.get_peers(), FuturesUnordered::new());
-    for tick_index in 0.. {
-        let interval = if tick_index < INITIAL_PROBE_COUNT { INITIAL_PROBE_INTERVAL } else { PROBE_INTERVAL };
-        let mut tick = std::pin::pin!(sleep_aligned(interval));
-        tokio::select! {
-            () = &mut tick => {}
-            () = probes.by_ref().collect() => tick.await,
-        }
-        server.relay.socket_pool.close_idle_sockets(Instant::now());
-        if directory.local_role.is_some()
-            && let Some((peer, machine)) = cursor.select_target(peers, list_due_machines)
-        {
-            probes.push(probe_machine(server, peer, machine));
+    let (peers, requests, mut probes) =
+        (directory.get_peers(), &directory.probe_requests, FuturesUnordered::new());
+    if peers.len() <= FAST_PROBE_COUNT {
+        requests.request_fast_probes();
+    }
+    let mut tick_time = compute_aligned_deadline(PROBE_INTERVAL);
+    loop {
+        let targets = tokio::select! {
+            Some(()) = probes.next() => continue,
+            () = requests.changes.notified() => {
+                tick_time = tick_time.min(compute_aligned_deadline(requests.get_interval()));
+                let prefixes = std::mem::take(&mut *requests.peers.lock());
+                prefixes.iter().filter_map(|prefix| directory.find_peer(prefix)).flat_map(list_due_machines).collect()
+            }
+            () = sleep_until(tick_time) => {
+                requests.remaining_fast_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).ok();
+                tick_time = compute_aligned_deadline(requests.get_interval());
+                server.relay.socket_pool.close_idle_sockets(Instant::now());
+                Vec::from_iter(cursor.select_target(peers, list_due_machines))
+            }
+        };
+        if directory.local_role.is_some() {
+            probes.extend(targets.into_iter().map(|(peer, machine)| probe_machine(server, peer, machine)));
         }
     }
 }
 
 fn list_due_machines(peer: &Arc<Peer>) -> Vec<(Arc<Peer>, Arc<Machine>)> {
     let is_due = |machine: &Arc<Machine>| {
-        machine.get_request_time().is_none_or(|time| time.elapsed() >= PROBE_INTERVAL)
+        machine.get_request_time().is_none_or(|time| time.elapsed() >= MINIMUM_REQUEST_AGE)
     };
     peer.list_machines().filter(is_due).map(|machine| (peer.clone(), machine)).collect()
 }
@@ -62,7 +111,7 @@ async fn probe_machine(server: &Server, peer: Arc<Peer>, machine: Arc<Machine>) 
             return;
         }
     }
-    // Only a request with a valid cookie registers an address, and a cookie can expire within one rotation.
+    // A machine that has registered the address repeats the cookie. Any other needs a request with its new one.
     if machine.get_cookie() != previous_cookie {
         send_probe().await;
     }

@@ -47,6 +47,7 @@ impl ListStatus {
 
 impl Directory {
     pub(in crate::server) fn build_list_status(&self, local_work: Work) -> ListStatus {
+        self.probe_requests.request_fast_probes();
         let now = Instant::now();
         let describe_key = |peer: &Arc<Peer>| {
             let has_signing_key = peer.addresses.iter().any(|address| address.signing_key.is_some());

@@ -1,10 +1,13 @@
 //! The requests between nodes.
 
+use std::time::Duration;
+
 use superblock_node::server::ServerSockets;
 use superblock_wire::{
     KeyPair,
     datagram::{Cookie, DatagramReply, PeerAuthenticator, PeerRequest, Subject, Tag},
 };
+use tokio::time::timeout;
 
 use super::{mock_machine::MockMachine, *};
 
@@ -66,6 +69,53 @@ async fn a_link_answers_another_listed_key_that_has_taken_its_port() {
     }
     assert_eq!(node.read_counter("relay_opened_links").await, 1);
     assert_eq!(node.read_counter("relay_served_requests").await, 2);
+}
+
+#[tokio::test]
+async fn a_closed_link_reopens_for_a_request_without_a_cookie_and_for_a_backlog_of_clients() {
+    let node = Fixture::start(ServerLimits { relay_link_timeout: Duration::ZERO, ..create_relay_limits() });
+    let listed = MockMachine::start(&node, 1).await;
+    set_peers(&node, &[&listed.address]).await;
+    let (client, flooding_client) = (Client::connect(&node).await, Client::connect(&node).await);
+    let (_, cookie, _) = client.request_claim(None).await;
+    let mut forged = create_peer_request(&node, 2, cookie);
+    forged.sender = shorten_key(&listed.address.key);
+    for (cookie, expected_count) in [(cookie, 1), (Cookie::default(), 2)] {
+        exchange_request(&node, &client, create_peer_request(&node, 1, cookie)).await;
+        assert_eq!(node.read_counter("relay_served_requests").await, expected_count);
+        // Only the clients' socket answers `forged`.
+        wait_until(async || {
+            client.socket.send(&forged.encode()).await.unwrap();
+            timeout(Duration::from_secs(2), client.receive_datagram()).await.is_ok()
+        })
+        .await;
+        assert_eq!(node.read_counter("relay_opened_links").await, expected_count);
+    }
+    wait_until(async || {
+        (0..1000).for_each(|_| drop(flooding_client.socket.try_send(&[0xff])));
+        flooding_client.socket.writable().await.unwrap();
+        node.read_counter("relay_opened_links").await == 3
+    })
+    .await;
+    for _ in 0..2 {
+        client.socket.send(&forged.encode()).await.unwrap();
+        exchange_request(&node, &client, create_peer_request(&node, 1, Cookie::default())).await;
+    }
+    assert_eq!(node.read_counter("relay_opened_links").await, 3);
+}
+
+#[tokio::test]
+async fn a_node_with_a_long_list_answers_a_new_registration_with_a_probe() {
+    let (node, relay) = (Fixture::start(create_relay_limits()), Fixture::start(create_relay_limits()));
+    let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let silent_peers = Vec::from_iter(
+        (0..500)
+            .map(|_| PeerAddress::from_key_pair(&KeyPair::generate(), silent_socket.local_addr().unwrap())),
+    );
+    // The rotation of `node` takes over half an hour.
+    set_peers(&node, &Vec::from_iter(silent_peers.iter().chain([&node.address, &relay.address]))).await;
+    set_peers(&relay, &[&relay.address, &node.address]).await;
+    wait_until(async || relay.read_counter("relay_served_requests").await >= 1).await;
 }
 
 #[cfg(target_os = "linux")]

@@ -19,9 +19,9 @@ use crate::{
     fixture::*,
 };
 
-/// Returns limits with which a test fails if the relay waits for its timeout.
+/// Returns limits with which a test fails if the relay waits for its timeout, and no link closes.
 fn create_relay_limits() -> ServerLimits {
-    ServerLimits { relay_timeout: 2 * TIMEOUT, ..create_limits() }
+    ServerLimits { relay_timeout: 2 * TIMEOUT, relay_link_timeout: 2 * TIMEOUT, ..create_limits() }
 }
 
 /// The number of other keys in `peers` must differ from the previous list's.
