@@ -78,6 +78,13 @@ impl EntrySearch {
         }
     }
 
+    /// Asks the nodes with the indexes in `order` first. The caller has drawn those.
+    pub(crate) fn with_order(mut self, order: &[usize]) -> Self {
+        self.nodes
+            .sort_by_key(|(node, _)| order.iter().position(|other| other == node).unwrap_or(usize::MAX));
+        self
+    }
+
     /// Returns the machines that have admitted the call and are not rejected.
     pub(crate) fn list_entries(
         &self,

@@ -3,6 +3,7 @@
 //!
 //! Wallets use `superblock-client`. This crate's API can change in any release.
 
+pub mod call;
 #[allow(dead_code, reason = "the sync and the queries are moving onto it")]
 mod entries;
 pub mod peers;

@@ -17,7 +17,7 @@ use superblock_net::dial::{Resolver, get_absolute_resolver};
 use superblock_wire::PeerAddress;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::io::{DatagramSocket, UdpSockets};
+use crate::datagram_socket::{DatagramSocket, UdpSockets};
 
 /// Asks the operating system each time. A generator that the process keeps would give the children of
 /// a fork the same nonces and audit samples.

@@ -18,6 +18,7 @@
 //! tools, and can change in any release.
 
 mod client;
+mod datagram_socket;
 mod environment;
 mod error;
 #[doc(hidden)]
@@ -29,19 +30,23 @@ mod state;
 pub use client::{
     Client, ClientOptions, Follower, ProgressListener, SendOptions, Watchlist, compute_transaction_id,
 };
+pub use datagram_socket::DatagramSocket;
 pub use environment::{Clock, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock};
 pub use error::ClientError;
-pub use io::{DatagramSocket, NetworkFailure, dial_tcp};
+pub use io::{NetworkFailure, dial_tcp};
 #[doc(hidden)]
 pub use process_local::ProcessLocal;
 pub use report::{
-    BlockCheck, BlockId, BlockStatus, BlocksReport, Carrier, Confirmation, FollowUpdate, Payment,
-    PaymentEvent, PaymentEventKind, PaymentReport, PaymentStatus, PaymentsReport, PeerSummary, Phase,
-    Progress, Refusal, Reorg, SendReport, SendStatus, SentPayment, StoredTip, SyncReport, VerifiedTip,
+    BlockCheck, BlocksReport, Carrier, FollowUpdate, PaymentReport, PaymentsReport, PeerSummary, Phase,
+    Progress, Refusal, SendReport, StoredTip, SyncReport, VerifiedTip,
 };
 #[doc(hidden)]
 pub use state::import_chain;
 pub use superblock_chain::{BlockReference, Hash};
-pub use superblock_client_core::sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason};
+pub use superblock_client_core::{
+    query::{BlockStatus, Confirmation, Payment, PaymentEvent, PaymentEventKind, PaymentStatus},
+    state::{BlockId, Reorg, SendStatus, SentPayment},
+    sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason},
+};
 pub use superblock_net::{StoredFile, dial::Resolver};
 pub use superblock_wire::{NetworkFile, PeerAddress, PeerListError, PublicKey, SendRefusal};

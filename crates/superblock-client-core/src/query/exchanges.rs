@@ -1,75 +1,94 @@
 //! The exchange with each peer: a sequence of rounds, each answered by any one of its machines.
+//!
+//! A round is one [`Need`] of the scheduler, which alone sends, repeats, holds and hedges its requests.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Hash, Transaction};
-use superblock_verifier::{Endpoint, LinkClock, RequestId, TimeLimit};
-use superblock_wire::{
-    Claim, KnownTip, Request,
-    datagram::{Nonce, SignedClaim},
-    mark_nonce,
-};
+use superblock_verifier::{Endpoint, LinkClock, RequestId};
+use superblock_wire::{Claim, Request, Response, datagram::Nonce, mark_nonce};
 
-use super::{
-    Answer, Suspended,
-    protocol::{Attempt, Reply, Round, RoundProtocol, Stage},
+use super::protocol::{
+    Attempt, FirstMessage, PolledClaim, Reply, Round, RoundProtocol, RoundRequests, Stage,
 };
 use crate::{
-    requests::{Allowance, Carrier, ConnectionId, DatagramForm, Input, RequestTable, TrafficBudget},
-    sync::{Candidate, ConnectionFailure, DRAIN_TIMEOUT_COUNT},
+    requests::{Allowance, Carrier, Input, PlainRequest, RequestTable, TrafficBudget},
+    scheduler::{BUSY_DELAY, LinkProfile, Need, Priority, Scheduler},
+    sync::{Candidate, ConnectionFailure, Transport},
 };
 
-/// A round is late after this fraction of its timeout, or after two round trips.
-const HEDGES_PER_TIMEOUT: u32 = 8;
+/// Allows a reconnect on a slow link.
+pub const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
+/// For a request that the call's result does not depend on. It allows four round trips of 400 ms.
+pub const SHORT_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Added to each timeout behind a proxy, which may have to build a circuit.
+const PROXY_ALLOWANCE: Duration = Duration::from_secs(20);
+/// How long a node may take for a response, beyond a round trip.
+const SERVICE_TIME: Duration = Duration::from_millis(100);
+/// A peer whose round takes longer is remembered.
+const SLOW_ROUND_DURATION: Duration = Duration::from_secs(2);
 /// A round ends after so many failed connections per machine, not counting those in a possible outage.
 const MAXIMUM_FAILURE_COUNT: usize = 3;
 /// While no peer answers, unreachable machines are retried for so long: the device may be changing networks.
 const OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
-/// The start of the exchange with one peer.
-#[derive(Clone)]
-pub struct Query {
-    /// The machine to try first.
-    pub endpoint: Endpoint,
-    /// The tip to answer for. A peer that does not serve it answers for its own.
-    pub tip: Option<Hash>,
-    /// Without it, the exchange is idle once it has the peer's claim.
-    pub request: Option<Request>,
-}
-
-/// The limits of one [`QueryMachine`](super::QueryMachine).
-#[derive(Clone, Copy)]
-pub struct QueryLimits {
-    /// The time for one round of requests, reconnects included, while the link is idle.
-    pub timeout: Duration,
+/// What a driver gives to a [`QueryMachine`](super::QueryMachine).
+#[derive(Default)]
+pub struct QuerySetup {
+    /// The peers that the handler's indexes refer to.
+    pub candidates: Vec<Candidate>,
     /// The limit on the whole machine.
     pub deadline: Duration,
-    /// The size limit of a response whose request implies none.
-    pub response_bytes: usize,
+    /// How peers can be reached. Only hellos and polls travel by datagram.
+    pub transport: Transport,
+    /// That of the call, cloned for the machine's start.
+    pub budget: TrafficBudget,
+    /// It determines the nonces, so no peer may be able to predict it.
+    pub seed: [u8; 32],
+}
+
+/// One authenticated response.
+pub struct Answer {
+    pub(super) peer: usize,
+    /// The claim for which the peer answered, if it was asked for one.
+    pub(super) claim: Option<Claim>,
+    pub(super) request: Request,
+    pub(super) response: Response,
 }
 
 /// The state of the exchange with one peer.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ExchangeState {
+pub(super) enum ExchangeState {
     /// The peer owes its claim or a response.
     Busy,
     /// With the claim for which it answers.
-    Idle(Claim),
-    /// The last round has timed out.
-    TimedOut,
+    Idle(Option<Claim>),
     /// It was never opened, the handler closed it, or the peer failed.
     Closed,
+}
+
+/// How a peer has served its rounds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Service {
+    Timely,
+    /// It has named a wait that was too long.
+    Deferred,
+    Slow,
 }
 
 struct Exchange {
     state: ExchangeState,
     /// The machine that answered last.
     endpoint: Endpoint,
-    carrier: Carrier,
-    /// The machines that the current round has tried, and when it goes to the next one as well.
+    start_time: Duration,
+    /// The machines that the current round has tried.
     tried_replicas: Vec<usize>,
-    hedge_time: Duration,
+    /// Whether the round has been answered with a ticket.
+    has_waited: bool,
     failure_count: usize,
     first_failure_time: Option<Duration>,
     /// A machine that lacks the round's tip. It gets the round if no other one answers.
@@ -77,143 +96,324 @@ struct Exchange {
     accepts_any_tip: bool,
 }
 
-/// All times are link times.
+/// The exchanges of one handler. All times are link times, unless they are called the driver's.
 pub struct Exchanges {
-    pub(super) table: RequestTable,
-    protocol: RoundProtocol,
+    pub(super) requests: RoundRequests,
+    pub(super) scheduler: Scheduler,
+    pub(super) setup: QuerySetup,
     exchanges: BTreeMap<usize, Exchange>,
-    candidates: Vec<Candidate>,
-    limits: QueryLimits,
+    hello_ids: Vec<RequestId>,
+    timeout: Duration,
+    upload_duration: Duration,
     last_reply_time: Option<Duration>,
-    timer: Duration,
-    /// Draws the nonces.
-    generator: StdRng,
+    /// The worst of each peer that has ended a round.
+    pub(super) services: BTreeMap<usize, Service>,
+    /// The peers whose connections have had a failure of the device or its proxy since their last message.
+    pub(super) interrupted_peers: BTreeSet<usize>,
+    /// The driver's time of the earliest ticket that was not worth its wait.
+    pub(super) refused_due_time: Option<Duration>,
+    pub(super) generator: StdRng,
 }
 
 /// The methods for a handler.
 impl Exchanges {
-    /// Creates no exchange yet. `seed` determines the nonces, so no peer may be able to predict it.
-    pub fn new(
-        candidates: Vec<Candidate>,
-        limits: QueryLimits,
-        budget: TrafficBudget,
-        allowance: Allowance,
-        seed: [u8; 32],
-    ) -> Self {
-        let mut generator = StdRng::from_seed(seed);
-        Self {
-            table: RequestTable::new(generator.random(), &candidates, budget, allowance),
-            generator,
-            protocol: RoundProtocol { response_bytes: limits.response_bytes, ..RoundProtocol::default() },
-            exchanges: BTreeMap::new(),
-            candidates,
-            limits,
-            last_reply_time: None,
-            timer: Duration::MAX,
-        }
-    }
-
-    /// With a `nonce`, the peers must sign their claims for it. The caller verifies those.
-    pub fn with_claim_nonce(mut self, nonce: Option<Nonce>) -> Self {
-        self.protocol.claim_nonce = nonce;
-        self
-    }
-
-    /// Returns the link time.
-    pub fn get_time(&self) -> Duration {
-        self.protocol.timeouts.clock().now()
-    }
-
-    /// Returns the time at which a round that starts now is late.
-    pub fn get_hedge_time(&self) -> Duration {
-        let round_trip = self.protocol.timeouts.round_trip().unwrap_or_default();
-        self.get_time() + (self.limits.timeout / HEDGES_PER_TIMEOUT).max(2 * round_trip)
-    }
-
-    /// Returns the time for a round without an upload.
-    pub fn get_timeout(&self) -> Duration {
-        self.limits.timeout
-    }
-
-    /// An upload must not go to a second machine, and so share the link with itself, any sooner.
-    fn get_round_hedge_time(&self, peer: usize) -> Duration {
-        self.get_hedge_time() + self.protocol.rounds[&peer].upload_duration / HEDGES_PER_TIMEOUT
+    pub(super) fn get_time(&self) -> Duration {
+        self.get_clock().now()
     }
 
     /// Makes the handler advance at `time` at the latest. Each input clears the timer.
-    pub fn set_timer(&mut self, time: Duration) {
-        self.timer = self.timer.min(time);
+    pub(super) fn set_timer(&mut self, time: Duration) {
+        self.scheduler.wake_at(time);
     }
 
-    /// Returns the state of the exchange with `peer`.
-    pub fn get_state(&self, peer: usize) -> ExchangeState {
+    /// Applies to later rounds.
+    pub(super) fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = timeout + PROXY_ALLOWANCE * u32::from(self.setup.transport == Transport::Proxy);
+    }
+
+    /// Gives each open and later round with transactions `duration` more, before it is late and before it times out.
+    pub(super) fn set_upload_duration(&mut self, duration: Duration) {
+        self.upload_duration = duration;
+    }
+
+    pub(super) fn get_state(&self, peer: usize) -> ExchangeState {
         self.exchanges.get(&peer).map_or(ExchangeState::Closed, |exchange| exchange.state)
     }
 
-    /// Starts an exchange over Noise.
-    pub fn open(&mut self, Query { endpoint, tip, request }: Query) {
-        let round = Round { tip, requests: request.into_iter().collect(), ..Round::default() };
-        self.start_round(endpoint, Carrier::Stream, round);
+    fn list_busy_peers(&self) -> impl Iterator<Item = usize> {
+        self.exchanges.keys().copied().filter(|peer| self.get_state(*peer) == ExchangeState::Busy)
     }
 
-    /// Asks for a claim with one datagram per machine. Only the deadline ends the wait.
-    pub fn open_by_datagram(&mut self, endpoint: Endpoint) {
-        self.start_round(endpoint, Carrier::Datagram, Round::default());
+    pub(super) fn has_busy_peer(&self) -> bool {
+        self.list_busy_peers().next().is_some() || !self.hello_ids.is_empty()
     }
 
-    /// Asks for a claim and the known tips over Noise.
-    pub fn open_with_known_tips(&mut self, endpoint: Endpoint) {
-        self.start_round(endpoint, Carrier::Stream, Round { requests_known_tips: true, ..Round::default() });
+    pub(super) fn has_timely_peer(&self) -> bool {
+        self.list_busy_peers().any(|peer| !self.is_late(peer))
     }
 
-    /// Returns the known tips in the answers to [`Self::open_with_known_tips`].
-    pub fn get_known_tips(&self) -> &[KnownTip] {
-        &self.protocol.known_tips
+    /// Returns whether another peer should get the requests that `peer` owes.
+    pub(super) fn is_late(&self, peer: usize) -> bool {
+        self.get_state(peer) == ExchangeState::Busy && self.get_time() >= self.find_late_time(peer)
     }
 
-    /// Returns the unverified answer to [`Self::open_by_datagram`], with the nonce that it must sign.
-    pub fn get_signed_claim(&self) -> Option<&(SignedClaim, Nonce)> {
-        self.protocol.signed_claim.as_ref()
+    /// Returns whether the waits of several peers suggest that further connects would only add to an overload. Those peers
+    /// may be hostile, so that lasts for one timeout.
+    pub(super) fn is_queued(&self) -> bool {
+        let is_recent = |peer: &usize| self.get_time() < self.exchanges[peer].start_time + self.timeout;
+        self.list_busy_peers().filter(is_recent).filter_map(|peer| self.find_due_time(peer)).count() > 1
+    }
+
+    pub(super) fn count_peers(&self, service: Service) -> usize {
+        self.services.values().filter(|other| **other == service).count()
+    }
+
+    /// Starts an exchange for `tip`. A peer that does not serve it answers for its own. Without a `request`, the exchange is
+    /// idle once it has the peer's claim.
+    pub(super) fn open(&mut self, endpoint: Endpoint, tip: Option<Hash>, request: Option<Request>) {
+        self.start_round(
+            endpoint,
+            Round { tip, requests: request.into_iter().collect(), ..Round::default() },
+        );
+    }
+
+    /// Starts an exchange with `request` in the handshake, which has no forward secrecy.
+    pub(super) fn open_without_claim(&mut self, endpoint: Endpoint, request: Request) {
+        let round =
+            Round { requests: [request].into(), first_message: FirstMessage::Request, ..Round::default() };
+        self.start_round(endpoint, round);
+    }
+
+    /// Asks for a claim and the known tips. By datagram, each machine is asked once, and only the deadline ends the wait.
+    pub(super) fn open_poll(&mut self, endpoint: Endpoint) {
+        let uses_datagrams = self.setup.transport == Transport::Datagrams;
+        let datagram_nonce = uses_datagrams.then(|| mark_nonce(self.generator.random()));
+        self.start_round(
+            endpoint,
+            Round { first_message: FirstMessage::ClaimWithKnownTips, datagram_nonce, ..Round::default() },
+        );
+    }
+
+    /// Returns the answer to [`Self::open_poll`].
+    pub(super) fn get_polled_claim(&self) -> Option<PolledClaim> {
+        let Exchange { state: ExchangeState::Idle(Some(claim)), endpoint, .. } =
+            *self.exchanges.values().next()?
+        else {
+            return None;
+        };
+        let RoundRequests { table, protocol } = &self.requests;
+        let signature = protocol.signed_claim.clone().zip(protocol.rounds[&endpoint.peer].datagram_nonce);
+        let known_tips =
+            signature.as_ref().map_or(&protocol.known_tips[..], |(signed, _)| signed.known_tips()).to_vec();
+        Some(PolledClaim { claim, signature, known_tips, is_busy: table.get_machine(endpoint).is_busy })
+    }
+
+    /// Sends one hello to `endpoint`. It counts as a busy peer until it is late.
+    pub(super) fn send_hello(&mut self, endpoint: Endpoint, uses_datagrams: bool) {
+        let (RoundRequests { table, protocol }, hello) =
+            (&mut self.requests, PlainRequest::Hello { wait_limit: None });
+        self.hello_ids.push(table.insert_plain(&mut protocol.timeouts, endpoint, hello, uses_datagrams));
+    }
+
+    /// Returns the version in the reply of `endpoint` to its hello.
+    pub(super) fn get_list_version(&self, endpoint: Endpoint) -> Option<u64> {
+        let machine = self.requests.table.get_machine(endpoint);
+        machine.greeting.filter(|_| machine.has_datagram_answer).map(|greeting| greeting.list_version)
     }
 
     /// Starts a round of `requests` to the idle `peer`.
-    pub fn start_requests(&mut self, peer: usize, requests: Vec<Request>) {
-        let round =
-            Round { tip: self.protocol.rounds[&peer].tip, requests: requests.into(), ..Round::default() };
-        self.start_round(self.exchanges[&peer].endpoint, Carrier::Stream, round);
+    pub(super) fn start_requests(&mut self, peer: usize, requests: Vec<Request>) {
+        let Round { tip, first_message, .. } = self.requests.protocol.rounds[&peer];
+        let round = Round { tip, first_message, requests: requests.into(), ..Round::default() };
+        self.start_round(self.exchanges[&peer].endpoint, round);
     }
 
-    /// Starts a round in which the idle `peer` gets `transactions`, with `upload_duration` more time.
-    pub fn offer_transactions(
-        &mut self,
-        peer: usize,
-        transactions: &[Transaction],
-        upload_duration: Duration,
-    ) {
+    /// Starts a round in which the idle `peer` gets `transactions`.
+    pub(super) fn offer_transactions(&mut self, peer: usize, transactions: &[Transaction]) {
         let round = Round {
-            tip: None,
             requests: vec![Request::OfferTransaction; transactions.len()].into(),
             transactions: transactions.iter().map(|transaction| transaction.0.clone()).collect(),
-            upload_duration,
-            requests_known_tips: false,
+            ..Round::default()
         };
-        self.start_round(self.exchanges[&peer].endpoint, Carrier::Stream, round);
+        self.start_round(self.exchanges[&peer].endpoint, round);
     }
 
-    /// Ends the exchange with `peer`.
-    pub fn close(&mut self, peer: usize) {
+    pub(super) fn close(&mut self, peer: usize) {
         self.end_round(peer, ExchangeState::Closed);
     }
 
-    /// Ends every exchange.
-    pub fn close_all(&mut self) {
-        self.cancel_attempts(|_, _| true);
-        self.exchanges.clear();
+    pub(super) fn close_all(&mut self) {
+        Vec::from_iter(self.exchanges.keys().copied()).into_iter().for_each(|peer| self.close(peer));
+        self.hello_ids.drain(..).for_each(|id| self.requests.cancel(id));
+    }
+}
+
+/// The methods for the machine.
+impl Exchanges {
+    /// With a `claim_nonce`, the peers must sign their claims for it. No request is late within `minimum_timeout`.
+    pub(super) fn new(
+        setup: QuerySetup,
+        allowance: Allowance,
+        claim_nonce: Option<Nonce>,
+        minimum_timeout: Duration,
+    ) -> Self {
+        let mut generator = StdRng::from_seed(setup.seed);
+        let table = RequestTable::new(generator.random(), &setup.candidates, setup.budget.clone(), allowance);
+        let profile = LinkProfile { minimum_timeout, ..LinkProfile::default() };
+        Self {
+            requests: RoundRequests {
+                table,
+                protocol: RoundProtocol { claim_nonce, ..RoundProtocol::default() },
+            },
+            scheduler: Scheduler::new(profile, generator.random()),
+            setup,
+            exchanges: BTreeMap::new(),
+            hello_ids: Vec::new(),
+            timeout: Duration::ZERO,
+            upload_duration: Duration::ZERO,
+            last_reply_time: None,
+            services: BTreeMap::new(),
+            interrupted_peers: BTreeSet::new(),
+            refused_due_time: None,
+            generator,
+        }
+    }
+
+    pub(super) fn get_clock(&self) -> &LinkClock {
+        self.requests.protocol.timeouts.clock()
+    }
+
+    /// Returns the driver's time until which every busy peer makes the call wait.
+    pub(super) fn find_common_due_time(&self) -> Option<Duration> {
+        self.list_busy_peers().map(|peer| self.find_due_time(peer)).min()?
+    }
+
+    pub(super) fn handle_input(&mut self, now: Duration, input: &Input<'_>) -> Option<Answer> {
+        // An idle connection that a node closes belongs to no round.
+        if let Some(Attempt { endpoint, .. }) = self.requests.handle_input(now, input) {
+            self.record_event(endpoint, input);
+        }
+        if let Input::ReplicaCount { peer, count } = *input {
+            self.setup.candidates[peer].replica_count = count;
+        }
+        let answer = self.requests.protocol.reply.take().and_then(|(id, reply)| self.handle_reply(id, reply));
+        for id in self.requests.protocol.timeouts.expire_requests() {
+            if let Some(attempt) = self.requests.protocol.attempts.get(&id) {
+                self.fail_round(attempt.endpoint.peer);
+            }
+        }
+        Vec::from_iter(self.list_busy_peers()).into_iter().for_each(|peer| self.check_wait(peer));
+        for id in std::mem::take(&mut self.hello_ids) {
+            let RoundRequests { table, protocol: RoundProtocol { timeouts, .. } } = &self.requests;
+            match timeouts.is_open(id)
+                && self.get_time()
+                    < self.scheduler.find_late_time(table, timeouts, id, self.get_service_time())
+            {
+                true => self.hello_ids.push(id),
+                false => self.requests.cancel(id),
+            }
+        }
+        answer
+    }
+
+    /// Sends what is due, and sets the timer.
+    pub(super) fn send_requests(&mut self) {
+        for peer in Vec::from_iter(self.list_busy_peers()) {
+            let (ids, upload_duration) = (self.requests.list_attempts(peer), self.get_upload_duration(peer));
+            let next_machine = self.find_untried_machine(peer);
+            let is_poll = self.requests.protocol.rounds[&peer].datagram_nonce.is_some();
+            let need = Need {
+                requests: &ids,
+                candidates: next_machine.as_slice(),
+                priority: if is_poll { Priority::Once } else { Priority::Timed },
+                // An upload must not share the link with itself.
+                service_time: self.get_service_time() + upload_duration,
+            };
+            let exchange = self.exchanges.get_mut(&peer).expect("a busy peer has an exchange");
+            self.scheduler.serve_need(&mut self.requests, need, |requests, endpoint| {
+                exchange.tried_replicas.push(endpoint.replica);
+                requests.open_attempt(Attempt { endpoint, stage: Stage::AwaitingClaim }, self.timeout)
+            });
+            let times = [self.find_late_time(peer), self.exchanges[&peer].start_time + self.timeout];
+            let timeouts = &mut self.requests.protocol.timeouts;
+            ids.iter().for_each(|id| timeouts.set_extension(*id, upload_duration));
+            times.into_iter().for_each(|time| _ = self.scheduler.is_due(timeouts, time));
+        }
+        for id in &self.hello_ids {
+            self.scheduler.serve_requests(&mut self.requests, Need::new(&[*id], Priority::Once));
+            let RoundRequests { table, protocol } = &self.requests;
+            self.scheduler.wake_at(self.scheduler.find_late_time(
+                table,
+                &protocol.timeouts,
+                *id,
+                SERVICE_TIME,
+            ));
+        }
+        let wake_time = self.scheduler.finish_step(&mut self.requests);
+        let timeouts = &mut self.requests.protocol.timeouts;
+        let expiry_time = timeouts.find_next_expiry().unwrap_or(Duration::MAX);
+        timeouts.clock_mut().set_timer(wake_time.min(expiry_time));
     }
 }
 
 impl Exchanges {
-    fn start_round(&mut self, endpoint: Endpoint, carrier: Carrier, round: Round) {
+    fn get_exchange(&mut self, peer: usize) -> &mut Exchange {
+        self.exchanges.get_mut(&peer).expect("each attempt has an exchange")
+    }
+
+    /// A busy entry suggests that the other nodes have queues too.
+    fn get_service_time(&self) -> Duration {
+        let is_busy = self.requests.table.machines().values().any(|machine| machine.is_busy);
+        SERVICE_TIME + BUSY_DELAY * u32::from(is_busy)
+    }
+
+    fn get_upload_duration(&self, peer: usize) -> Duration {
+        self.upload_duration * u32::from(!self.requests.protocol.rounds[&peer].transactions.is_empty())
+    }
+
+    fn find_untried_machine(&self, peer: usize) -> Option<Endpoint> {
+        let mut replicas = 0..self.setup.candidates[peer].replica_count;
+        let replica = replicas.find(|replica| !self.exchanges[&peer].tried_replicas.contains(replica))?;
+        Some(Endpoint { peer, replica })
+    }
+
+    fn find_late_time(&self, peer: usize) -> Duration {
+        let (RoundRequests { table, protocol }, service_time) =
+            (&self.requests, self.get_service_time() + self.get_upload_duration(peer));
+        let ids = self.requests.list_attempts(peer).into_iter();
+        let times = ids.map(|id| self.scheduler.find_late_time(table, &protocol.timeouts, id, service_time));
+        times.max().unwrap_or(Duration::MAX)
+    }
+
+    /// Returns the driver's time of the first ticket of `peer`, if all its attempts wait for one.
+    fn find_due_time(&self, peer: usize) -> Option<Duration> {
+        let RoundRequests { table, protocol } = &self.requests;
+        self.requests
+            .list_attempts(peer)
+            .into_iter()
+            .map(|id| table.get_due_time(&protocol.timeouts, id))
+            .min()?
+    }
+
+    /// A wait runs no timer. But the round ends if its ticket is due after the deadline, or if that would outlast its
+    /// timeout although most peers have served theirs.
+    fn check_wait(&mut self, peer: usize) {
+        let Some(due_time) = self.find_due_time(peer).filter(|_| self.find_untried_machine(peer).is_none())
+        else {
+            return;
+        };
+        self.get_exchange(peer).has_waited = true;
+        let end_time = self.get_time() + (due_time - self.get_clock().elapsed());
+        let is_outlier = 2 * self.count_peers(Service::Timely) > self.exchanges.len()
+            && end_time > self.exchanges[&peer].start_time + self.timeout;
+        if is_outlier || due_time >= self.setup.deadline {
+            self.refused_due_time = Some(due_time.min(self.refused_due_time.unwrap_or(due_time)));
+            self.services.insert(peer, Service::Deferred);
+            self.close(peer);
+        }
+    }
+
+    fn start_round(&mut self, endpoint: Endpoint, round: Round) {
         let stage = match self.get_state(endpoint.peer) {
             ExchangeState::Idle(claim) => Stage::Ready(claim),
             _ => Stage::AwaitingClaim,
@@ -221,161 +421,106 @@ impl Exchanges {
         let exchange = Exchange {
             state: ExchangeState::Busy,
             endpoint,
-            carrier,
-            tried_replicas: Vec::new(),
-            hedge_time: Duration::MAX,
+            start_time: self.get_time(),
+            tried_replicas: vec![endpoint.replica],
+            has_waited: false,
             failure_count: 0,
             first_failure_time: None,
             fallback: None,
             accepts_any_tip: false,
         };
         self.exchanges.insert(endpoint.peer, exchange);
-        self.protocol.rounds.insert(endpoint.peer, round);
-        self.start_attempt(Attempt { endpoint, stage });
-    }
-
-    fn start_attempt(&mut self, attempt @ Attempt { endpoint, stage }: Attempt) {
-        // A machine that does not even connect is soon followed by the next one.
-        let connect_delay = self.table.get_retransmission_timeout();
-        let (now, late_time) = (self.get_time(), self.get_round_hedge_time(endpoint.peer));
-        let timeout = self.limits.timeout + self.protocol.rounds[&endpoint.peer].upload_duration;
-        let exchange = self.get_exchange(endpoint.peer);
-        exchange.tried_replicas.push(endpoint.replica);
-        exchange.hedge_time = match stage {
-            Stage::AwaitingClaim => late_time.min(now + connect_delay * exchange.tried_replicas.len() as u32),
-            _ => late_time,
-        };
-        let carrier = exchange.carrier;
-        let form = (carrier == Carrier::Datagram)
-            .then(|| DatagramForm { nonce: Some(mark_nonce(self.generator.random())), data: None });
-        let limit = TimeLimit { window: timeout, attempt_duration: timeout };
-        let id = self.protocol.timeouts.open_request(endpoint, limit, form.is_some());
-        self.protocol.attempts.insert(id, attempt);
-        self.protocol.nonces.extend(form.as_ref().and_then(|form| Some((id, form.nonce?))));
-        self.table.insert(&self.protocol.timeouts, id, endpoint, form);
-        self.table.send(&mut self.protocol, id, carrier);
-    }
-
-    fn get_exchange(&mut self, peer: usize) -> &mut Exchange {
-        self.exchanges.get_mut(&peer).expect("each attempt has an exchange")
-    }
-
-    fn cancel_attempts(&mut self, is_cancelled: impl Fn(RequestId, usize) -> bool) {
-        let attempts =
-            self.protocol.attempts.extract_if(.., |id, attempt| is_cancelled(*id, attempt.endpoint.peer));
-        for (id, _) in attempts.collect::<Vec<_>>() {
-            match self.table.entries().get(&id).is_some_and(|entry| entry.has_connection()) {
-                true => _ = self.protocol.draining_requests.insert(id, 0),
-                false => self.table.cancel(&mut self.protocol, id),
-            }
-        }
+        self.requests.protocol.rounds.insert(endpoint.peer, round);
+        self.requests.open_attempt(Attempt { endpoint, stage }, self.timeout);
     }
 
     fn end_round(&mut self, peer: usize, state: ExchangeState) {
-        self.cancel_attempts(|_, other| other == peer);
+        if let Some(exchange) =
+            self.exchanges.get(&peer).filter(|exchange| exchange.state == ExchangeState::Busy)
+        {
+            let has_requests = !self.requests.protocol.rounds[&peer].requests.is_empty();
+            let is_slow = (has_requests && self.is_late(peer))
+                || self.get_time()
+                    >= exchange.start_time + SLOW_ROUND_DURATION + self.get_upload_duration(peer);
+            let service = match (is_slow, exchange.has_waited) {
+                (true, true) => Some(Service::Deferred),
+                (true, false) => Some(Service::Slow),
+                (false, _) => (state != ExchangeState::Closed).then_some(Service::Timely),
+            };
+            self.services
+                .extend(service.max(self.services.get(&peer).copied()).map(|service| (peer, service)));
+        }
+        self.requests.end_attempts(peer, |_| true);
         self.exchanges.entry(peer).and_modify(|exchange| exchange.state = state);
     }
 
-    /// Ends the round with `state`, unless a machine that lacks its tip can still answer.
-    fn fail_round(&mut self, peer: usize, state: ExchangeState) {
-        self.end_round(peer, state);
+    /// Ends the round, unless a machine that lacks its tip can still answer.
+    fn fail_round(&mut self, peer: usize) {
+        self.close(peer);
         if let Some(endpoint) = self.get_exchange(peer).fallback {
-            let round = self.protocol.rounds.remove(&peer).expect("each exchange has a round");
-            self.start_round(endpoint, Carrier::Stream, round);
+            let round = self.requests.protocol.rounds.remove(&peer).expect("each exchange has a round");
+            self.start_round(endpoint, round);
             self.get_exchange(peer).accepts_any_tip = true;
         }
     }
 
     /// Returns whether the attempt `id` was set aside, because `claim` is not for the round's tip and another
     /// machine of its peer may have that tip.
-    fn defer_attempt(&mut self, id: RequestId, claim: &Claim) -> bool {
-        let (endpoint @ Endpoint { peer, .. }, now) = (self.protocol.attempts[&id].endpoint, self.get_time());
-        let exchange = &self.exchanges[&peer];
-        let has_other_machine = exchange.tried_replicas.len() < self.candidates[peer].replica_count
-            || self
-                .protocol
-                .attempts
-                .iter()
-                .any(|(other, attempt)| *other != id && attempt.endpoint.peer == peer);
-        let is_deferred = has_other_machine
-            && !exchange.accepts_any_tip
-            && self.protocol.rounds[&peer].tip.is_some_and(|tip| tip != claim.tip.compute_hash());
+    fn defer_attempt(
+        &mut self,
+        id: RequestId,
+        endpoint @ Endpoint { peer, .. }: Endpoint,
+        claim: &Claim,
+    ) -> bool {
+        let is_deferred = (self.find_untried_machine(peer).is_some()
+            || self.requests.list_attempts(peer).len() > 1)
+            && !self.exchanges[&peer].accepts_any_tip
+            && self.requests.protocol.rounds[&peer].tip.is_some_and(|tip| tip != claim.tip.compute_hash());
         if is_deferred {
-            self.cancel_attempts(|other, _| other == id);
-            let exchange = self.get_exchange(peer);
-            (exchange.fallback, exchange.hedge_time) = (Some(endpoint), now);
+            self.requests.end_attempts(peer, |other| other == id);
+            self.get_exchange(peer).fallback = Some(endpoint);
         }
         is_deferred
     }
 
-    pub(super) fn handle_input(&mut self, now: Duration, input: &Input<'_>) -> Option<Answer> {
-        // An idle connection that a node closes belongs to no round.
-        let is_in_round = |connection| {
-            self.table.find_request(connection).is_some_and(|id| self.protocol.attempts.contains_key(&id))
-        };
-        let (connected, failed) = match *input {
-            Input::Connected(connection) if is_in_round(connection) => (Some(connection.endpoint.peer), None),
-            Input::Disconnect { connection, failure, .. } if is_in_round(connection) => (
-                None,
-                Some((
-                    connection.endpoint,
+    fn record_event(&mut self, Endpoint { peer, .. }: Endpoint, input: &Input<'_>) {
+        match *input {
+            Input::Message(..) => _ = self.interrupted_peers.remove(&peer),
+            Input::UnsentRequest(_) => _ = self.interrupted_peers.insert(peer),
+            Input::Disconnect { failure, .. } => {
+                self.interrupted_peers.extend((failure == ConnectionFailure::Local).then_some(peer));
+                self.record_failure(
+                    peer,
                     matches!(failure, ConnectionFailure::Unreachable | ConnectionFailure::Local),
-                )),
-            ),
-            _ => (None, None),
-        };
-        self.table.handle_input(&mut self.protocol, now, input);
-        let drained = self.protocol.draining_requests.extract_if(.., |_, timeout_count| {
-            *timeout_count += u8::from(*input == Input::Timeout);
-            *timeout_count == DRAIN_TIMEOUT_COUNT
-        });
-        for (id, _) in drained.collect::<Vec<_>>() {
-            self.table.cancel(&mut self.protocol, id);
-        }
-        if let Input::ReplicaCount { peer, count } = *input {
-            self.candidates[peer].replica_count = count;
-        }
-        if let Some(peer) = connected {
-            self.get_exchange(peer).hedge_time = self.get_round_hedge_time(peer);
-        }
-        if let Some((endpoint, is_unreachable)) = failed {
-            self.record_failure(endpoint, is_unreachable);
-        }
-        let answer = self.protocol.reply.take().and_then(|(id, reply)| self.handle_reply(id, reply));
-        for id in self.protocol.timeouts.expire_requests() {
-            if let Some(attempt) = self.protocol.attempts.get(&id) {
-                self.fail_round(attempt.endpoint.peer, ExchangeState::TimedOut);
+                );
             }
+            _ => {}
         }
-        answer
     }
 
-    fn record_failure(&mut self, Endpoint { peer, replica }: Endpoint, is_unreachable: bool) {
+    fn record_failure(&mut self, peer: usize, is_unreachable: bool) {
         let (now, last_reply_time) = (self.get_time(), self.last_reply_time);
-        let failure_limit = MAXIMUM_FAILURE_COUNT * self.candidates[peer].replica_count;
-        let has_connection =
-            self.table.entries().values().any(|entry| entry.endpoint.peer == peer && entry.has_connection());
+        let failure_limit = MAXIMUM_FAILURE_COUNT * self.setup.candidates[peer].replica_count;
+        let mut entries = self.requests.table.entries().values();
+        let has_connection = entries.any(|entry| entry.endpoint.peer == peer && entry.has_connection());
         let exchange = self.get_exchange(peer);
         let first_failure_time = *exchange.first_failure_time.get_or_insert(now);
         let may_be_outage = is_unreachable
             && last_reply_time.is_none_or(|time| time < first_failure_time)
             && now < first_failure_time + OUTAGE_DURATION;
         exchange.failure_count += usize::from(!may_be_outage);
-        if exchange.tried_replicas.last() == Some(&replica) {
-            exchange.hedge_time = now;
-        }
         if exchange.failure_count >= failure_limit && !has_connection {
-            self.fail_round(peer, ExchangeState::Closed);
+            self.fail_round(peer);
         }
     }
 
     /// The first machine that gives a response gets the rest of the round.
     fn handle_reply(&mut self, id: RequestId, reply: Reply) -> Option<Answer> {
-        let endpoint @ Endpoint { peer, .. } = self.protocol.attempts[&id].endpoint;
+        let endpoint @ Endpoint { peer, .. } = self.requests.protocol.attempts[&id].endpoint;
         self.last_reply_time = Some(self.get_time());
         let (claim, answer) = match reply {
-            Reply::Claim(claim) if self.defer_attempt(id, &claim) => return None,
-            Reply::Claim(claim) => (claim, None),
+            Reply::Claim(claim) if self.defer_attempt(id, endpoint, &claim) => return None,
+            Reply::Claim(claim) => (Some(claim), None),
             Reply::Response(claim, pair) => {
                 (claim, Some(Answer { peer, claim, request: pair.0, response: pair.1 }))
             }
@@ -384,76 +529,17 @@ impl Exchanges {
                 return None;
             }
         };
-        self.get_exchange(peer).hedge_time = self.get_round_hedge_time(peer);
-        if self.protocol.rounds[&peer].requests.is_empty() {
-            self.protocol.timeouts.record_answer(id);
+        let RoundRequests { table, protocol } = &mut self.requests;
+        if protocol.rounds[&peer].requests.is_empty() {
+            protocol.timeouts.record_answer(id);
             self.get_exchange(peer).endpoint = endpoint;
             self.end_round(peer, ExchangeState::Idle(claim));
         } else if answer.is_some() {
-            self.cancel_attempts(|other_id, other_peer| other_peer == peer && other_id != id);
+            self.requests.end_attempts(peer, |other| other != id);
+        } else {
+            // The requests follow the claim on the same connection.
+            table.send(protocol, id, Carrier::Stream);
         }
         answer
-    }
-
-    /// Sends what is due, and sets the timer.
-    pub(super) fn send_requests(&mut self) {
-        let now = self.get_time();
-        let peers: Vec<_> = self.exchanges.keys().copied().collect();
-        for peer in peers {
-            while let Exchange { state: ExchangeState::Busy, tried_replicas, hedge_time, .. } =
-                &self.exchanges[&peer]
-                && let Some(replica) =
-                    (0..self.candidates[peer].replica_count).find(|replica| !tried_replicas.contains(replica))
-            {
-                if now < *hedge_time {
-                    self.set_timer(*hedge_time);
-                    break;
-                }
-                self.start_attempt(Attempt {
-                    endpoint: Endpoint { peer, replica },
-                    stage: Stage::AwaitingClaim,
-                });
-            }
-        }
-        for (id, Attempt { endpoint, stage }) in self.protocol.attempts.clone() {
-            if self.exchanges[&endpoint.peer].carrier == Carrier::Stream {
-                if matches!(stage, Stage::Ready(_)) {
-                    self.table.send(&mut self.protocol, id, Carrier::Stream);
-                }
-                let due_time = self.table.send_full_attempt(&mut self.protocol, id);
-                self.set_timer(due_time);
-            }
-        }
-        let expiry_time = self.protocol.timeouts.find_next_expiry().unwrap_or(Duration::MAX);
-        let timer = std::mem::replace(&mut self.timer, Duration::MAX).min(expiry_time);
-        self.protocol.timeouts.clock_mut().set_timer(timer);
-    }
-
-    pub(super) fn get_clock(&self) -> &LinkClock {
-        self.protocol.timeouts.clock()
-    }
-
-    pub(super) fn is_interrupted(&self) -> bool {
-        let clock = self.protocol.timeouts.clock();
-        clock.is_suspended() || clock.elapsed() >= self.limits.deadline || self.table.is_over_budget()
-    }
-
-    pub(super) fn get_wake_time(&self) -> Duration {
-        match self.protocol.draining_requests.is_empty() {
-            true => self.get_clock().wake_time().min(self.limits.deadline),
-            false => self.get_clock().elapsed(),
-        }
-    }
-
-    pub(super) fn get_outcome(&self) -> Option<Result<usize, Suspended>> {
-        if self.protocol.timeouts.clock().is_suspended() {
-            return Some(Err(Suspended));
-        }
-        (self.protocol.attempts.is_empty() && self.protocol.draining_requests.is_empty())
-            .then(|| Ok(self.table.round_trip_count()))
-    }
-
-    pub(super) fn get_read_limit(&self, connection: ConnectionId) -> usize {
-        self.table.get_read_limit(&self.protocol, connection)
     }
 }

@@ -1,7 +1,6 @@
 //! The messages of a round.
 //!
-//! A connection's first message has no forward secrecy, so it only selects a tip and asks for its claim.
-//! Every request, and so every transaction and id, follows the handshake.
+//! A connection's first message has no forward secrecy, so every transaction and id follows the handshake.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -9,18 +8,26 @@ use std::{
 };
 
 use superblock_chain::Hash;
-use superblock_verifier::{Endpoint, RequestId, Timeouts};
+use superblock_verifier::{Endpoint, RequestId, TimeLimit, Timeouts};
 use superblock_wire::{
-    Claim, KnownTip, MARKED_DETAILS_REQUEST, Request, Response,
+    Claim, KnownTip, MARKED_DETAILS_REQUEST, MAXIMUM_PEER_LIST_BYTES, Request, Response,
     datagram::{Nonce, SignedClaim},
     decode, encode,
     message::{MAXIMUM_MESSAGE_BYTES, ShortHash, encode_batch, encode_signed_batch, shorten_hash},
 };
 
-use crate::requests::Protocol;
+use crate::{
+    requests::{DatagramForm, Input, Protocol, RequestTable},
+    scheduler::Requester,
+    sync::DRAIN_TIMEOUT_COUNT,
+};
 
 /// Covers a claim with its details, a receipt, or the path in a block of 1,024 transactions with a history root.
 const SHORT_READ_LIMIT: usize = 512;
+/// A list and its envelope.
+const LIST_READ_LIMIT: usize = MAXIMUM_PEER_LIST_BYTES + 16;
+/// Covers an opening of two blocks with interlinks of 129 entries.
+const DEFAULT_READ_LIMIT: usize = 16 * 1024;
 
 /// The unanswered requests to one peer. Without any, a round asks only for the claim.
 #[derive(Default)]
@@ -30,10 +37,29 @@ pub(super) struct Round {
     pub(super) requests: VecDeque<Request>,
     /// One for each request if those are [`Request::OfferTransaction`], and otherwise none.
     pub(super) transactions: VecDeque<Vec<u8>>,
-    /// Added to the timeout, for the upload of `transactions`.
-    pub(super) upload_duration: Duration,
-    /// Whether a new connection asks for the known tips with its claim.
-    pub(super) requests_known_tips: bool,
+    pub(super) first_message: FirstMessage,
+    /// Set if it asks for the claim by datagram.
+    pub(super) datagram_nonce: Option<Nonce>,
+}
+
+/// What a new connection asks for in its handshake.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum FirstMessage {
+    #[default]
+    Claim,
+    ClaimWithKnownTips,
+    /// The round's only request, which must not be private.
+    Request,
+}
+
+/// The answer to a poll.
+#[derive(Clone)]
+pub(super) struct PolledClaim {
+    pub(super) claim: Claim,
+    /// That of a datagram, unverified, with the nonce that it must cover.
+    pub(super) signature: Option<(SignedClaim, Nonce)>,
+    pub(super) known_tips: Vec<KnownTip>,
+    pub(super) is_busy: bool,
 }
 
 /// What the connection of an [`Attempt`] is doing.
@@ -42,8 +68,8 @@ pub(super) enum Stage {
     AwaitingKnownTips,
     AwaitingClaim,
     /// It has the claim for which it answers, and no request.
-    Ready(Claim),
-    AwaitingResponses(Claim),
+    Ready(Option<Claim>),
+    AwaitingResponses(Option<Claim>),
 }
 
 /// A round at one machine, which is one entry of the table.
@@ -56,7 +82,7 @@ pub(super) struct Attempt {
 /// What a message has brought.
 pub(super) enum Reply {
     Claim(Claim),
-    Response(Claim, Box<(Request, Response)>),
+    Response(Option<Claim>, Box<(Request, Response)>),
     Invalid,
 }
 
@@ -69,17 +95,80 @@ pub(super) struct RoundProtocol {
     /// The requests that the handler has ended, each with the timeouts since then. Their connections stay open for a
     /// whole read pass, because a claim that has arrived must stand.
     pub(super) draining_requests: BTreeMap<RequestId, u8>,
-    /// The nonce of each attempt by datagram, and the last answer to one with its nonce.
-    pub(super) nonces: BTreeMap<RequestId, Nonce>,
-    pub(super) signed_claim: Option<(SignedClaim, Nonce)>,
+    /// The last answer by datagram.
+    pub(super) signed_claim: Option<SignedClaim>,
     /// The known tips that have arrived over Noise.
     pub(super) known_tips: Vec<KnownTip>,
-    /// The size limit of a response without one of its own.
-    pub(super) response_bytes: usize,
     /// If it is set, a peer must sign for it each claim of another tip than the round's.
     pub(super) claim_nonce: Option<Nonce>,
     /// The reply in the last input.
     pub(super) reply: Option<(RequestId, Reply)>,
+}
+
+/// The attempts of all rounds, and the table that carries them.
+pub(super) struct RoundRequests {
+    pub(super) table: RequestTable,
+    pub(super) protocol: RoundProtocol,
+}
+
+impl Requester for RoundRequests {
+    type Protocol = RoundProtocol;
+
+    fn split_mut(&mut self) -> (&mut RequestTable, &mut RoundProtocol) {
+        (&mut self.table, &mut self.protocol)
+    }
+}
+
+impl RoundRequests {
+    pub(super) fn open_attempt(
+        &mut self,
+        attempt @ Attempt { endpoint, .. }: Attempt,
+        timeout: Duration,
+    ) -> RequestId {
+        let nonce = self.protocol.rounds[&endpoint.peer].datagram_nonce;
+        let limit = TimeLimit { window: timeout, attempt_duration: timeout };
+        let id = self.protocol.timeouts.open_request(endpoint, limit, nonce.is_some());
+        self.protocol.attempts.insert(id, attempt);
+        let form = nonce.map(|_| DatagramForm { nonce, data: None });
+        self.table.insert(&self.protocol.timeouts, id, endpoint, form).needs_admission = nonce.is_none();
+        id
+    }
+
+    pub(super) fn list_attempts(&self, peer: usize) -> Vec<RequestId> {
+        self.protocol
+            .attempts
+            .iter()
+            .filter(|(_, attempt)| attempt.endpoint.peer == peer)
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    pub(super) fn cancel(&mut self, id: RequestId) {
+        self.table.cancel(&mut self.protocol, id);
+    }
+
+    /// Ends the attempts at `peer` that `is_ended` selects.
+    pub(super) fn end_attempts(&mut self, peer: usize, is_ended: impl Fn(RequestId) -> bool) {
+        for id in self.list_attempts(peer).into_iter().filter(|id| is_ended(*id)) {
+            self.protocol.attempts.remove(&id);
+            match self.table.entries().get(&id).is_some_and(|entry| entry.has_connection()) {
+                true => _ = self.protocol.draining_requests.insert(id, 0),
+                false => self.cancel(id),
+            }
+        }
+    }
+
+    /// Returns the attempt whose connection `input` concerns.
+    pub(super) fn handle_input(&mut self, now: Duration, input: &Input<'_>) -> Option<Attempt> {
+        let id = input.get_connection().and_then(|connection| self.table.find_request(connection));
+        self.table.handle_input(&mut self.protocol, now, input);
+        let drained = self.protocol.draining_requests.extract_if(.., |_, timeout_count| {
+            *timeout_count += u8::from(*input == Input::Timeout);
+            *timeout_count == DRAIN_TIMEOUT_COUNT
+        });
+        Vec::from_iter(drained).into_iter().for_each(|(id, _)| self.cancel(id));
+        self.protocol.attempts.get(&id?).copied()
+    }
 }
 
 fn encode_selection(tip: Option<ShortHash>, nonce: Option<Nonce>, requests: &mut Vec<Vec<u8>>) -> Vec<u8> {
@@ -91,7 +180,7 @@ fn encode_selection(tip: Option<ShortHash>, nonce: Option<Nonce>, requests: &mut
 
 impl Round {
     /// Several requests go in batches, whose responses a node writes together.
-    fn encode_requests(&self, claim: &Claim, nonce: Option<Nonce>) -> Vec<Vec<u8>> {
+    fn encode_requests(&self, claim: Option<&Claim>, nonce: Option<Nonce>) -> Vec<Vec<u8>> {
         let mut requests: Vec<_> = self.requests.iter().map(encode).collect();
         if !self.transactions.is_empty() {
             let pairs = requests.into_iter().zip(self.transactions.iter().cloned());
@@ -100,7 +189,7 @@ impl Round {
         let mut messages = Vec::new();
         while requests.len() > 1 {
             messages.push(encode_selection(
-                Some(shorten_hash(&claim.tip.compute_hash())),
+                claim.map(|claim| shorten_hash(&claim.tip.compute_hash())),
                 nonce,
                 &mut requests,
             ));
@@ -120,13 +209,17 @@ impl Protocol for RoundProtocol {
         let round = &self.rounds[&attempt.endpoint.peer];
         if let (Stage::Ready(claim), false) = (attempt.stage, is_new_connection) {
             attempt.stage = Stage::AwaitingResponses(claim);
-            return round.encode_requests(&claim, self.claim_nonce);
+            return round.encode_requests(claim.as_ref(), self.claim_nonce);
         }
-        let mut requests = Vec::from_iter(round.requests_known_tips.then(|| MARKED_DETAILS_REQUEST.to_vec()));
+        if round.first_message == FirstMessage::Request {
+            attempt.stage = Stage::AwaitingResponses(None);
+            return vec![encode_batch(None, &mut round.requests.iter().map(encode).collect())];
+        }
+        let requests_known_tips = round.first_message == FirstMessage::ClaimWithKnownTips;
+        let mut requests = Vec::from_iter(requests_known_tips.then(|| MARKED_DETAILS_REQUEST.to_vec()));
         let nonce = self.claim_nonce.filter(|_| round.tip.is_none());
         requests.push(encode(&nonce.map_or(Request::Claim, |nonce| Request::SignedClaim { nonce })));
-        attempt.stage =
-            if round.requests_known_tips { Stage::AwaitingKnownTips } else { Stage::AwaitingClaim };
+        attempt.stage = if requests_known_tips { Stage::AwaitingKnownTips } else { Stage::AwaitingClaim };
         vec![encode_selection(round.tip.as_ref().map(shorten_hash), self.claim_nonce, &mut requests)]
     }
 
@@ -140,10 +233,11 @@ impl Protocol for RoundProtocol {
             | (_, Some(Request::Inclusion { .. } | Request::Pending { .. } | Request::OfferTransaction)) => {
                 SHORT_READ_LIMIT
             }
-            (Stage::AwaitingResponses(claim), Some(Request::Opening(request))) => {
+            (Stage::AwaitingResponses(Some(claim)), Some(Request::Opening(request))) => {
                 request.compute_byte_limit(&claim.tip.header).min(MAXIMUM_MESSAGE_BYTES)
             }
-            _ => self.response_bytes,
+            (_, Some(Request::NamedPeerList | Request::PeerListWithRoles)) => LIST_READ_LIMIT,
+            _ => DEFAULT_READ_LIMIT,
         }
     }
 
@@ -161,14 +255,14 @@ impl Protocol for RoundProtocol {
             (Stage::AwaitingClaim, Ok(Response::Claim(claim) | Response::UnknownTip { claim, .. }))
                 if self.claim_nonce.is_none() || round.tip == Some(claim.tip.compute_hash()) =>
             {
-                attempt.stage = Stage::Ready(claim);
+                attempt.stage = Stage::Ready(Some(claim));
                 Reply::Claim(claim)
             }
             (Stage::AwaitingClaim, Ok(Response::SignedClaim { signed, .. }))
                 if self.claim_nonce.is_some() =>
             {
                 let claim = signed.get_unverified_claim().0;
-                attempt.stage = Stage::Ready(claim);
+                attempt.stage = Stage::Ready(Some(claim));
                 Reply::Claim(claim)
             }
             (Stage::AwaitingResponses(claim), Ok(response)) => {
@@ -186,7 +280,7 @@ impl Protocol for RoundProtocol {
 
     /// Only a poll asks by datagram. It checks the signature itself, because an unsigned claim is still a hint.
     fn accept_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
-        self.signed_claim = self.nonces.get(&id).map(|nonce| (signed.clone(), *nonce));
+        self.signed_claim = Some(signed.clone());
         self.reply =
             self.attempts.contains_key(&id).then(|| (id, Reply::Claim(signed.get_unverified_claim().0)));
         true

@@ -1,7 +1,9 @@
 //! What a client keeps between calls. [`StateTracker`] converts it from and to the bytes that a driver stores.
 
 mod format;
+mod known_sends;
 mod ledger;
+mod list_rules;
 mod migration;
 mod notices;
 mod payment;
@@ -10,7 +12,10 @@ mod stored_send;
 mod tracker;
 
 pub use format::{FORMAT_VERSION, FormatError};
+pub use known_sends::KnownStableSends;
 pub use ledger::{LedgerChanges, SendLedger};
+pub(crate) use list_rules::ListRequirement;
+pub use list_rules::ListRules;
 pub use notices::{Reorg, TipNotice};
 pub use payment::{BlockId, SendStatus, SentPayment};
 pub use sends::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT, Sends};

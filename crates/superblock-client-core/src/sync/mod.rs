@@ -233,6 +233,10 @@ impl SyncMachine {
         self.advance(true);
     }
 
+    pub(crate) fn get_retransmission_timeout(&self) -> Duration {
+        self.state.table.get_retransmission_timeout()
+    }
+
     /// Returns what the sync has learned.
     pub fn evidence(&self) -> &Evidence {
         self.state.evidence()

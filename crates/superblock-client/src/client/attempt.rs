@@ -3,23 +3,40 @@
 use std::time::Duration;
 
 use superblock_client_core::{
-    query::Suspended,
+    call::CallEvidence,
+    query::{
+        Announcement, ListTrigger, QueryPeers, ReorgCheck, Search, SearchRequest, SearchResults, Suspended,
+    },
+    state::{KnownStableSends, LedgerChanges, State},
     sync::{Input, SUSPENSION_THRESHOLD, SyncOutcome, VerifiedChain},
 };
 use superblock_proof::Proof;
 use tokio::sync::watch;
 
 use super::{
-    Call, Client, StateCache, blocking_write::run_write, call_evidence::CallEvidence, queries::Queries,
-    search_results::SearchResults, sync_run::SyncRun,
+    context::Client,
+    queries::Queries,
+    state_cache::StateCache,
+    sync_run::{CallContext, SyncRun},
 };
-use crate::{
-    ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
-    state::{LedgerChanges, State},
-};
+use crate::{ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip};
 
 /// More time than this between the decision and the return, queries aside, shows a suspension.
 const MAXIMUM_RESULT_AGE: Duration = Duration::from_secs(30);
+
+/// What one call asks for besides the tip.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Call<'a> {
+    pub(super) search: SearchRequest<'a>,
+    /// The poll that started the call.
+    pub(super) announcement: Option<&'a Announcement>,
+    /// Whether the stored sends are neither searched nor resent, so that no peer learns an id.
+    pub(super) hides_sends: bool,
+    /// Those of a follower, which does not see the reports of the client's other calls.
+    pub(super) known_sends: Option<&'a KnownStableSends>,
+    /// The sync ends after this time if no peer has answered.
+    pub(super) silence_limit: Option<Duration>,
+}
 
 pub(super) struct Attempt {
     pub(super) report: SyncReport,
@@ -47,7 +64,7 @@ impl Client {
     pub(super) async fn run_attempt(
         &self,
         state_cache: &mut StateCache,
-        evidence: &mut CallEvidence,
+        context: &mut CallContext,
         call: Call<'_>,
         deadline: Duration,
         continuation: Option<Continuation>,
@@ -59,10 +76,11 @@ impl Client {
         self.report_progress(progress);
         state_cache.load_state(self.state_file.as_deref())?;
         let mut state = state_cache.state.clone();
-        let list = self.select_list(&state);
+        let list = self.get_list_rules().select_list(&state);
         // Its outcome says nothing about a chain that another process has stored since.
-        let continuation = continuation
-            .filter(|_| evidence.sync.iter().all(|sync| sync.evidence().stored() == state.chain.as_ref()));
+        let continuation = continuation.filter(|_| {
+            context.evidence.sync.iter().all(|sync| sync.evidence().stored() == state.chain.as_ref())
+        });
         let is_suspended = clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD;
         if is_suspended || (start >= deadline && continuation.is_none()) {
             let reason = if is_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
@@ -81,10 +99,10 @@ impl Client {
         let Continuation { mut run, outcome, decision_time } = match continuation {
             Some(continuation) => continuation,
             None => {
-                let mut run = self.start_sync(list, &state, evidence, deadline);
+                let mut run = self.start_sync(list, &state, context, deadline);
                 run.session.interruption = Some(interruption.clone());
                 let outcome = self
-                    .run_sync(&mut run, &mut state, evidence, deadline, call.silence_limit, &mut progress)
+                    .run_sync(&mut run, &mut state, context, deadline, call.silence_limit, &mut progress)
                     .await;
                 Continuation { run, outcome, decision_time: clock.get_elapsed_time() }
             }
@@ -94,70 +112,83 @@ impl Client {
 
         let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
         let mut search_results = SearchResults::default();
-        let (skips_resends, mut has_resent) = (call.hides_sends || evidence.skips_resends, false);
-        let has_drawn = !evidence.lacks_draw();
-        let sync = evidence.sync.as_deref_mut().expect("`start_sync` has created it");
-        let mut queries = Queries::new(self, session, &outcome.peers, deadline)
-            .with_memory(&state.peer_memory)
-            .with_sync(sync);
+        let (skips_resends, mut has_resent) = (call.hides_sends || context.skips_resends, false);
+        let has_drawn = !context.evidence.lacks_draw();
+        let sync = context.evidence.sync.as_deref_mut().expect("`start_sync` has created it");
+        let mut queries = Queries::new(self, session, deadline);
+        queries.sync = Some(sync);
+        let (peers, consensus) =
+            (queries.select_peers(&outcome.peers, &state.peer_memory), &self.network.consensus);
         let verified = outcome.result.as_ref().ok();
         let mut send_changes = LedgerChanges::default();
         let checked_sends = self.select_checked_sends(verified, state.chain.as_ref(), &mut send_changes);
         let tracked_sends =
             checked_sends.iter().filter(|_| !call.hides_sends).map(|(id, block)| (*id, *block));
-        let payments: Vec<_> = call.payments.iter().copied().chain(tracked_sends).collect();
-        let call = Call { payments: &payments, ..call };
+        let payments: Vec<_> = call.search.payments.iter().copied().chain(tracked_sends).collect();
+        let request = SearchRequest { payments: &payments, ..call.search };
         let queried = async {
             report.set_result(match &outcome.result {
-                Ok(verified) => Ok(queries.describe_tip(verified, state_cache).await?),
+                Ok(verified) => Ok(queries.describe_tip(verified, &peers, state_cache).await?),
                 Err(UndecidedReason::Suspended) => return Err(Suspended),
                 Err(reason) => Err(reason.clone()),
             });
             report.retry_after = outcome.retry_after.or(report.retry_after);
             if let Ok(verified) = &outcome.result
-                && !(call.payments.is_empty() && call.blocks.is_empty())
+                && !(payments.is_empty() && request.blocks.is_empty())
             {
-                self.report_progress(Progress { phase: Phase::Confirming, ..progress });
-                search_results = queries.run_search(verified, call).await?;
+                queries.progress = Progress { phase: Phase::Confirming, ..progress };
+                self.report_progress(queries.progress);
+                queries.session.budget.record_item_count(payments.len() + request.blocks.len());
+                let mut search = Search::new(consensus, verified, &peers, request);
+                let search_outcome = queries.run_handler(&mut search).await?;
+                search_results = search.finish(&search_outcome);
             }
             let has_answer = outcome.peers.iter().any(|peer| peer.tip.is_some());
             if has_answer && !checked_sends.is_empty() {
                 self.apply_search_results(&checked_sends, verified, &search_results, &mut send_changes);
                 if !skips_resends {
                     let round_trip_count = queries.round_trip_count;
-                    queries.resend_transactions(&mut send_changes).await?;
+                    queries.resend_transactions(&peers, &mut send_changes).await?;
                     has_resent = queries.round_trip_count > round_trip_count;
                 }
             }
-            match has_drawn {
-                true => queries.update_list(&mut state, list, outcome.result.is_ok()).await,
-                false => Ok(()),
-            }
+            let trigger = match verified {
+                _ if !has_drawn => return Ok(()),
+                Some(_) => ListTrigger::VerifiedSync(&outcome.peers),
+                None => queries.draw_shipped_sources(list, &outcome.peers),
+            };
+            queries.update_list(&mut state, trigger).await
         }
         .await;
         queries.record_slow_peers(&mut state.peer_memory);
         let Queries {
-            duration: mut query_duration, round_trip_count: query_round_trip_count, claims, ..
+            duration: mut query_duration,
+            round_trip_count: query_round_trip_count,
+            queued_duration,
+            ..
         } = queries;
         report.list_version = list.version;
         report.record_outcome(&outcome, session, decision_time.saturating_sub(*started_at));
+        // A continued sync has reported its own wait already.
+        report.queued_duration = queued_duration + report.queued_duration * u32::from(!is_continuation);
         report.round_trip_count += query_round_trip_count;
 
         // The verifier has the last word, on all claims of the call.
         session.drain_datagrams(|datagram| sync.add_late_input(&Input::Datagram(datagram))).await;
-        claims.iter().for_each(|(address, response)| {
-            evidence.add_query_response(&self.network.consensus, address, response)
-        });
         let is_ruled_out = |evidence: &CallEvidence| {
             verified
                 .zip(evidence.sync.as_ref())
                 .is_some_and(|(verified, sync)| !sync.permits_adoption(verified.tip().hash))
         };
         let mut next_outcome = None;
-        if queried.is_ok() && is_ruled_out(evidence) {
+        if queried.is_ok() && is_ruled_out(&context.evidence) {
             let resume_time = clock.get_elapsed_time();
-            evidence.sync.iter_mut().for_each(|sync| sync.resume(resume_time.saturating_sub(run.started_at)));
-            let next = self.run_sync(&mut run, &mut state, evidence, deadline, None, &mut progress).await;
+            context
+                .evidence
+                .sync
+                .iter_mut()
+                .for_each(|sync| sync.resume(resume_time.saturating_sub(run.started_at)));
+            let next = self.run_sync(&mut run, &mut state, context, deadline, None, &mut progress).await;
             query_duration += clock.get_elapsed_time().saturating_sub(resume_time);
             if next.result.as_ref().ok().map(VerifiedChain::tip) == verified.map(VerifiedChain::tip) {
                 report.peers = next.peers.iter().map(|peer| PeerSummary::new(peer, &run.session)).collect();
@@ -179,12 +210,14 @@ impl Client {
         let is_interrupted = queried.is_err()
             || next_outcome.as_ref().is_some_and(|next| next.result == Err(UndecidedReason::Suspended));
         let has_network_change = is_interrupted && !run.session.has_been_suspended;
-        let (has_heavier_claim, has_new_list) =
-            (has_newer_tip || is_ruled_out(evidence), state.peer_list != state_cache.state.peer_list);
+        let (has_heavier_claim, has_new_list) = (
+            has_newer_tip || is_ruled_out(&context.evidence),
+            state.peer_list != state_cache.state.peer_list,
+        );
         let continuation = next_outcome
             .filter(|_| has_heavier_claim && !is_interrupted)
             .map(|outcome| Continuation { run, outcome, decision_time: clock.get_elapsed_time() });
-        evidence.skips_resends |= has_resent && has_heavier_claim && !has_new_list;
+        context.skips_resends |= has_resent && has_heavier_claim && !has_new_list;
         let verified = verified.filter(|_| !has_heavier_claim);
         if !has_heavier_claim {
             self.stage_update(|ledger| send_changes.apply_to(ledger));
@@ -214,48 +247,28 @@ impl Client {
         let proof = chain.filter(|_| report.result.is_ok()).map(|chain| chain.proof.clone());
         Ok(Attempt { report, search_results, proof, has_new_list, has_network_change, continuation })
     }
-
-    pub(super) fn report_progress(&self, progress: Progress) {
-        if let Some(listener) = &self.options.on_progress {
-            listener(progress);
-        }
-    }
-
-    fn needs_save(&self, state_cache: &StateCache) -> bool {
-        let has_new_state = state_cache.file_state.as_ref() != Some(&state_cache.state);
-        self.state_file.as_ref().is_some_and(|state_file| has_new_state || state_file.has_unsaved_changes())
-    }
-
-    pub(super) async fn save_state(
-        &self,
-        state_cache: &mut StateCache,
-        deadline: Duration,
-    ) -> Result<(), String> {
-        let Some(state_file) = self.state_file.clone().filter(|_| self.needs_save(state_cache)) else {
-            return Ok(());
-        };
-        let (state, base) = (state_cache.state.clone(), state_cache.file_state.clone().unwrap_or_default());
-        let wait_deadline = self.compute_wait_deadline(deadline);
-        let write = run_write(move || state_file.save_state(state, &base, wait_deadline));
-        state_cache.state = write.await.map_err(|error| error.to_string())?;
-        state_cache.file_state = Some(state_cache.state.clone());
-        Ok(())
-    }
 }
 
 impl Queries<'_> {
     async fn describe_tip(
         &mut self,
         verified: &VerifiedChain,
+        peers: &QueryPeers<'_>,
         state_cache: &StateCache,
     ) -> Result<VerifiedTip, Suspended> {
-        let previous = state_cache.reported_proof.as_ref();
+        let (previous, stored) = (state_cache.reported_proof.as_ref(), state_cache.state.chain.as_ref());
+        let consensus = &self.client.network.consensus;
+        let mut check =
+            previous.map(|previous| ReorgCheck::new(consensus, verified, previous, stored, peers));
+        if let Some(check) = &mut check {
+            self.run_handler(check).await?;
+        }
         Ok(VerifiedTip {
             tip: verified.tip(),
             tip_timestamp: verified.proof().tip().header.timestamp,
             stable_tip: verified.stable_tip(),
             previous_tip: previous.map(|proof| proof.tip().to_reference()),
-            reorg: self.find_reorg(verified, previous, state_cache.state.chain.as_ref()).await?,
+            reorg: check.and_then(ReorgCheck::finish),
         })
     }
 }

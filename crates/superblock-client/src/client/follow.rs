@@ -3,16 +3,23 @@
 //! Between two syncs the follower polls one peer per interval. A poll starts the next sync, and its
 //! claim stands in that sync. So a false one costs time, bytes or one refusal, and never gives a tip.
 
-use std::{collections::HashMap, ops::Deref, time::Duration};
+use std::{collections::HashMap, ops::Deref, sync::Arc, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
 use superblock_chain::BlockReference;
+use superblock_client_core::{
+    query::{Announcement, Poll, SHORT_QUERY_TIMEOUT, SearchRequest, SearchScope},
+    state::KnownStableSends,
+    sync::Transport,
+};
 use superblock_wire::{PeerAddress, PublicKey};
 use tokio::sync::watch;
 
 use super::{
-    Call, Client, Watchlist, call_evidence::run_interruptible, notices::KnownStableSends, poll::Announcement,
-    search::SearchScope,
+    attempt::Call,
+    context::Client,
+    queries::{Queries, run_interruptible},
+    watchlist::Watchlist,
 };
 use crate::{
     ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport,
@@ -65,8 +72,32 @@ fn compute_wake_time(client: &Client, delay: Duration) -> Duration {
     client.get_time().saturating_add(delay.saturating_sub(jitter))
 }
 
+impl Client {
+    /// Returns a follower that looks for a new tip every `interval`. `timeout` limits each sync.
+    pub fn follow(&self, interval: Duration, timeout: Duration) -> Follower<'_> {
+        Follower::new(Box::new(self), interval, timeout)
+    }
+
+    /// Like [`Self::follow`], for a follower that keeps its client alive.
+    pub fn follow_shared(self: &Arc<Self>, interval: Duration, timeout: Duration) -> Follower<'static> {
+        Follower::new(Box::new(self.clone()), interval, timeout)
+    }
+
+    /// Returns `None` if `peer`, the only one of `session`, does not answer.
+    async fn poll_peer(&self, peer: &PeerAddress, session: &mut Session) -> Option<Announcement> {
+        let mut queries =
+            Queries::new(self, session, Duration::MAX).with_state(&self.get_state_cache().lock().await.state);
+        if queries.transport == Transport::Datagrams {
+            queries.deadline = self.get_time() + SHORT_QUERY_TIMEOUT;
+        }
+        let mut poll = Poll::default();
+        let _ = queries.run_handler(&mut poll).await;
+        poll.finish(&self.network.consensus, peer)
+    }
+}
+
 impl<'a> Follower<'a> {
-    pub(super) fn new(
+    fn new(
         client: Box<dyn Deref<Target = Client> + Send + Sync + 'a>,
         interval: Duration,
         timeout: Duration,
@@ -130,17 +161,20 @@ impl<'a> Follower<'a> {
                     || matches!(entry.status, Some(PaymentStatus::NotFound | PaymentStatus::Pending))
             });
             let has_pending = entries.values().any(|entry| entry.status == Some(PaymentStatus::Pending));
+            let scope = match (is_repeated, has_pending) {
+                (false, _) => SearchScope::AllPeers,
+                (true, false) => SearchScope::Sample,
+                (true, true) => SearchScope::ExtendedSample,
+            };
             let call = Call {
-                payments: &payments,
-                blocks: &[],
+                search: SearchRequest {
+                    payments: &payments,
+                    blocks: &[],
+                    proven_blocks: &proven_blocks,
+                    scope,
+                },
                 hides_sends: false,
                 known_sends: Some(&self.known_sends),
-                proven_blocks: &proven_blocks,
-                scope: match (is_repeated, has_pending) {
-                    (false, _) => SearchScope::Waves,
-                    (true, false) => SearchScope::Sample,
-                    (true, true) => SearchScope::ExtendedSample,
-                },
                 announcement: self.announcement.as_ref(),
                 silence_limit: (self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT)
                     .then_some(OUTAGE_SILENCE_LIMIT),
@@ -156,7 +190,7 @@ impl<'a> Follower<'a> {
                 .as_ref()
                 .map_or(true, |verified| Some(verified.tip) != self.last_tip || verified.reorg.is_some());
             self.schedule_sync(&sync);
-            self.known_sends.record_report(&self.client, &sync.sends);
+            self.client.stage_update(|ledger| self.known_sends.record_report(ledger, &sync.sends));
             let has_changed_send = sync.sends != self.last_sends;
             self.last_sends = sync.sends.iter().filter(|send| !send.is_stable).copied().collect();
             let restored_events = self.watchlist.take_restored_events();
@@ -230,9 +264,7 @@ impl<'a> Follower<'a> {
                     .poll_peers
                     .choose(&mut create_generator())
                     .expect("a poll is scheduled only with peers");
-                let environment = client.options.environment.clone();
-                let mut session =
-                    Session::new(&client.network.consensus, std::slice::from_ref(peer), environment);
+                let mut session = client.create_session(std::slice::from_ref(peer));
                 session.interruption = Some(interruption.clone());
                 let announcement = client.poll_peer(peer, &mut session).await;
                 self.byte_count += session.count_bytes();

@@ -10,60 +10,11 @@ use std::{
 };
 
 use superblock_chain::Hash;
+use superblock_client_core::state::{SendLedger, TipNotice};
 use superblock_proof::Proof;
 
-use super::Client;
-use crate::{
-    BlockId, Reorg, SentPayment, SyncReport,
-    state::{SendLedger, TipNotice},
-};
-
-/// What this client must report, even if another process erases the stored notices first.
-#[derive(Default)]
-pub(super) struct OwnNotices {
-    /// That of the state when it was opened, with the reorgs of discarded reports.
-    pub(super) tip_notice: Option<TipNotice>,
-    /// The sends of discarded reports.
-    pub(super) send_ids: Vec<Hash>,
-}
-
-/// The blocks of the stable sends that the wallet already knows. A report includes every other stable send, because a
-/// call that did not return, or that of another process, may have been the last to check it.
-#[derive(Clone, Default)]
-pub(super) struct KnownStableSends(BTreeMap<Hash, Option<BlockId>>);
-
-impl KnownStableSends {
-    pub(super) fn new(ledger: &SendLedger) -> Self {
-        let sends = ledger.sends.iter().filter(|send| send.payment.is_stable && !send.is_unreported);
-        Self(sends.map(|send| (send.payment.id, send.payment.block)).collect())
-    }
-
-    pub(super) fn is_unreported(&self, payment: &SentPayment) -> bool {
-        payment.is_stable && self.0.get(&payment.id) != Some(&payment.block)
-    }
-
-    /// Makes the next report include the sends with `ids`.
-    pub(super) fn remove_sends(&mut self, ids: &[Hash]) {
-        for id in ids {
-            self.0.remove(id);
-        }
-    }
-
-    /// Records the `reported` sends, and drops those that `client` no longer stores.
-    pub(super) fn record_report(&mut self, client: &Client, reported: &[SentPayment]) {
-        if reported.iter().any(|payment| payment.is_stable) {
-            let stored = client.stage_update(|ledger| Self::new(ledger));
-            self.0.retain(|id, _| stored.0.contains_key(id));
-        }
-        for payment in reported {
-            if payment.is_stable {
-                self.0.insert(payment.id, payment.block);
-            } else {
-                self.0.remove(&payment.id);
-            }
-        }
-    }
-}
+use super::{context::Client, state_cache::OwnNotices};
+use crate::{Reorg, SyncReport};
 
 impl Client {
     /// Takes back the notices of a report that the app has not seen, so that the next calls of this client and of

@@ -2,28 +2,30 @@
 
 use std::time::Duration;
 
-use superblock_client_core::sync::{
-    Action, ConnectionId, Endpoint, Input, StateMachine, SyncMachine, SyncOutcome,
+use superblock_client_core::{
+    query::QUERY_TIMEOUT,
+    sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
 };
-use tokio::sync::watch;
 
-use super::{Client, peer_list::Source};
+use super::context::Client;
 use crate::{NetworkFailure, Phase, Progress, io::NetworkMonitor};
 
-/// Ends a sync whose list seems dead, so that the call has time left for a newer list.
+/// Ends a sync whose list seems dead or superseded, so that the call has time left for a newer list.
 pub(super) struct ListFallback {
     pub(super) time: Duration,
-    pub(super) list_version: u64,
+    /// The highest version that would not replace the list.
+    pub(super) known_version: u64,
     /// Whether the network file has peers that the list lacks.
     pub(super) has_other_peers: bool,
 }
 
 impl ListFallback {
-    fn is_due(&self, now: Duration, machine: &SyncMachine) -> bool {
-        now >= self.time
-            && 2 * machine.list_answers().count() <= machine.count_drawn_peers()
-            && (self.has_other_peers
-                || machine.list_answers().any(|(_, version)| version > self.list_version))
+    fn is_due(&self, machine: &SyncMachine) -> bool {
+        let newer_count = machine.list_answers().filter(|(_, version)| *version > self.known_version).count();
+        match 2 * machine.list_answers().count() > machine.count_drawn_peers() {
+            true => 2 * newer_count > machine.count_drawn_peers(),
+            false => newer_count > 0 || self.has_other_peers,
+        }
     }
 }
 
@@ -35,36 +37,34 @@ pub(super) struct ProgressMachine<'a> {
     pub(super) monitor: NetworkMonitor,
     pub(super) list_fallback: ListFallback,
     pub(super) silence_limit: Option<Duration>,
-    /// Receives the peers that have answered.
-    pub(super) answers: watch::Sender<Vec<Source>>,
+    /// The time of the last input.
+    pub(super) now: Duration,
 }
 
 impl StateMachine for ProgressMachine<'_> {
     type Outcome = SyncOutcome;
 
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
+        self.now = now;
         let byte_count = match input {
             Input::Datagram(bytes) | Input::Message(_, bytes) => bytes.len(),
             _ => 0,
         };
-        let is_silent =
-            self.progress.answered_peer_count == 0 && self.silence_limit.is_some_and(|limit| now >= limit);
-        if is_silent || self.list_fallback.is_due(now, self.machine) {
+        let is_silent = self.silence_limit.is_some_and(|limit| now >= limit && !self.monitor.has_answer());
+        if is_silent || (now >= self.list_fallback.time && self.list_fallback.is_due(self.machine)) {
             self.machine.shorten_deadline(now);
         }
         self.machine.handle_input(now, input);
         self.progress.received_byte_count += byte_count as u64;
-        // The receiver has its own session, which lacks the replicas that this session's lookups have added.
-        let answers = Vec::from_iter(self.machine.list_answers().map(|(endpoint, version)| {
-            let is_listed =
-                endpoint.replica < self.machine.evidence().peers()[endpoint.peer].candidate.replica_count;
-            (if is_listed { endpoint } else { Endpoint { replica: 0, ..endpoint } }, version)
-        }));
-        if answers.len() > std::mem::replace(&mut self.progress.answered_peer_count, answers.len()) {
-            self.answers.send_replace(answers);
+        self.progress.answered_peer_count = self.machine.list_answers().count();
+        let expected_wait = self.machine.get_expected_wait();
+        if self.progress.answered_peer_count > 0 || expected_wait.is_some() {
             self.monitor.record_answer();
         }
-        let expected_wait = self.machine.get_expected_wait();
+        // After a wait, the peers need their usual time.
+        if let Some(wait) = expected_wait {
+            self.list_fallback.time = self.list_fallback.time.max(now + wait + QUERY_TIMEOUT);
+        }
         let previous_wait = std::mem::replace(&mut self.progress.expected_wait, expected_wait);
         // The remaining time of one wait only falls.
         if expected_wait > previous_wait || expected_wait.is_some() != previous_wait.is_some() {
@@ -90,7 +90,9 @@ impl StateMachine for ProgressMachine<'_> {
     }
 
     fn poll_timeout(&self) -> Duration {
-        self.machine.poll_timeout()
+        let fallback_time =
+            if self.now < self.list_fallback.time { self.list_fallback.time } else { Duration::MAX };
+        self.machine.poll_timeout().min(fallback_time)
     }
 
     fn poll_outcome(&mut self) -> Option<SyncOutcome> {

@@ -1,23 +1,26 @@
 //! Sending a transaction. It needs no sync.
 
-use std::{future::pending, time::Duration};
+use std::{convert::Infallible, future::pending, time::Duration};
 
 use superblock_chain::{Hash, Transaction};
-use superblock_client_core::{TrafficBudget, peers::draw_peers, query::Suspended, sync::Endpoint};
+use superblock_client_core::{
+    TrafficBudget,
+    peers::draw_peers,
+    query::{Offer, OfferRun, QUERY_TIMEOUT, Suspended, UploadPermission},
+    state::{ListPublisher, Sends, State},
+    sync::Endpoint,
+};
 use superblock_wire::PeerList;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::{
-    Client, MAXIMUM_SUSPENSION_RESTARTS,
-    call_evidence::run_interruptible,
-    offer::Offer,
-    queries::{QUERY_TIMEOUT, Queries},
+    call::MAXIMUM_SUSPENSION_RESTARTS,
+    context::Client,
+    queries::{Queries, run_interruptible},
 };
 use crate::{
-    ClientError, Refusal, SendReport, SendStatus,
-    environment::create_generator,
-    io::Session,
+    ClientError, Refusal, SendReport, SendStatus, UndecidedReason, environment::create_generator,
     report::draw_retry_delay,
-    state::{ListPublisher, Sends, State},
 };
 
 /// The optional settings of one send. Fields are added over time, so end each literal with `..SendOptions::default()`.
@@ -75,17 +78,25 @@ impl Client {
         let write_result = if is_first_attempt {
             // A transaction that is `NotSent` is never in the state, so no other process and no backup can resend it.
             let mut guard = CancellationGuard(Some(|| drop(self.update_sends_blocking(deadline, &store))));
-            let storage_request = offer.defer_storage();
+            let ((request_sender, storage_request), (permit, mut storage_end)) =
+                (oneshot::channel(), oneshot::channel::<Infallible>());
+            let mut request_sender = Some(request_sender);
+            // Dropping this ends an unused `storage_request`.
+            let request_permission = move |ids: &[Hash]| {
+                request_sender.take().map(|sender| sender.send(()));
+                match storage_end.try_recv() {
+                    Err(TryRecvError::Empty) => UploadPermission::Pending,
+                    _ => self.check_upload(ids),
+                }
+            };
             let delivery = async {
-                // Dropping the offer ends an unused `storage_request`.
-                let mut offer = offer;
-                self.deliver_offer(&mut offer, &mut report, start, timeout).await;
+                self.deliver_offer(&mut offer, request_permission, &mut report, start, timeout).await;
                 offer.is_transmitted
             };
             let write = async {
-                let permit = storage_request.await;
+                let (request, _permit) = (storage_request.await, permit);
                 guard.0 = None;
-                let _permit = permit.ok()?;
+                request.ok()?;
                 Some(self.update_sends(deadline, store.clone()).await.flatten())
             };
             match tokio::join!(delivery, write) {
@@ -95,7 +106,8 @@ impl Client {
         } else {
             let write_result = self.update_sends(deadline, store).await.flatten();
             if self.stage_update(|ledger| ledger.sends.find_send(id).is_some()) {
-                self.deliver_offer(&mut offer, &mut report, start, timeout).await;
+                self.deliver_offer(&mut offer, |ids| self.check_upload(ids), &mut report, start, timeout)
+                    .await;
             }
             Some(write_result)
         };
@@ -117,7 +129,8 @@ impl Client {
             report.save_error = write_result.and(final_result).err().map(|error| error.to_string());
         }
         report.state_recovery = self.update_notices(deadline, |ledger| ledger.state_recovery.take());
-        report.retry_after = (!is_accepted && !report.is_withdrawn).then(draw_retry_delay);
+        report.retry_after = (!is_accepted && !report.is_withdrawn)
+            .then(|| report.retry_after.unwrap_or_else(draw_retry_delay));
         report.elapsed = self.get_time().saturating_sub(start);
         Ok(report)
     }
@@ -132,6 +145,7 @@ impl Client {
     async fn deliver_offer(
         &self,
         offer: &mut Offer,
+        mut request_permission: impl FnMut(&[Hash]) -> UploadPermission,
         report: &mut SendReport,
         start: Duration,
         timeout: Duration,
@@ -141,17 +155,22 @@ impl Client {
             return;
         }
         let mut state = self.read_state(timeout).await;
-        let list = self.select_list(&state);
+        let rules = self.get_list_rules();
+        let mut list = rules.select_list(&state);
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
-        let mut has_other_peers =
-            list.version > 0 && self.network.peers.iter().any(|peer| !list.peers.contains(peer));
+        let mut has_other_peers = !rules.list_shipped_peers(&list).is_empty();
         let (mut deadline, mut restart_count) = (start.saturating_add(timeout), 0);
-        let budget = TrafficBudget::default();
+        let budget = TrafficBudget::new(self.tickets.clone());
         let session = loop {
-            let mut session = Session::new(&self.network.consensus, &drawn, self.options.environment.clone());
+            let mut session = self.create_session(&drawn);
             session.budget = budget.clone();
             let (monitor, portal_probe) = (session.create_monitor(), session.probe_portal());
-            let mut queries = Queries::new(self, &mut session, &[], deadline).with_memory(&state.peer_memory);
+            let mut queries = Queries::new(self, &mut session, deadline).with_state(&state);
+            let mut peers = queries.select_peers(&[], &state.peer_memory);
+            // Delisted peers keep their indexes, under which `offer` has their receipts.
+            peers
+                .eligible_peers
+                .retain(|peer| list.peers.iter().any(|listed| listed.key == queries.session.get_key(*peer)));
             let list_fallback = async {
                 self.sleep_until(deadline - QUERY_TIMEOUT.min(timeout / 4)).await;
                 if monitor.has_answer() {
@@ -160,16 +179,18 @@ impl Client {
             };
             let run_offer = async |interruption| {
                 queries.session.interruption = Some(interruption);
+                let mut run = OfferRun::new(offer, &peers, &mut request_permission);
                 tokio::select! {
                     biased;
-                    result = queries.run_offer(offer) => result,
+                    result = queries.run_handler(&mut run) => result.map(|outcome| outcome.retry_after),
                     never = portal_probe => match never {},
-                    () = monitor.wait_for_failure() => Ok(()),
-                    () = list_fallback, if has_other_peers => Ok(()),
+                    () = monitor.wait_for_failure() => Ok(None),
+                    () = list_fallback, if has_other_peers => Ok(None),
                 }
             };
             let result = run_interruptible(self.network_change.notified(), run_offer).await;
-            if !queries.slow_peers.is_empty() {
+            report.queued_duration += queries.queued_duration;
+            if !queries.slow_keys.is_empty() {
                 self.save_changes(deadline, move |state| queries.record_slow_peers(&mut state.peer_memory))
                     .await;
             }
@@ -181,20 +202,20 @@ impl Client {
                     restart_count += 1;
                     deadline = self.renew_deadline(deadline, timeout);
                 }
-                Ok(()) if has_other_peers && 2 * offer.count_acceptances() <= group_size => {
+                Ok(Some(retry_after)) if offer.receipts.is_empty() => {
+                    (report.reason, report.retry_after) =
+                        (Some(UndecidedReason::Overloaded), Some(retry_after));
+                    break session;
+                }
+                Ok(_) if has_other_peers && 2 * offer.count_acceptances() <= group_size => {
                     has_other_peers = false;
                     report.byte_count += self.fetch_shipped_list(&mut state, &list, deadline).await;
-                    let PeerList { version, peers, .. } = self.select_list(&state);
-                    if version == list.version {
+                    let old_list = std::mem::replace(&mut list, rules.select_list(&state));
+                    if list.version == old_list.version {
                         break session;
                     }
-                    // The earlier peers keep their indexes, under which `offer` has their receipts.
-                    let keys =
-                        session.list_candidates().into_iter().map(|candidate| candidate.key).enumerate();
-                    let delisted = keys.filter(|(_, key)| peers.iter().all(|peer| peer.key != *key));
-                    offer.delisted_peers = delisted.map(|(index, _)| index).collect();
-                    let added = draw_peers(&peers, &mut create_generator());
-                    drawn.extend(added.into_iter().filter(|peer| !list.peers.contains(peer)));
+                    let added = draw_peers(&list.peers, &mut create_generator());
+                    drawn.extend(added.into_iter().filter(|peer| !old_list.peers.contains(peer)));
                 }
                 _ => break session,
             }
@@ -211,17 +232,18 @@ impl Client {
         report.network_failure = session
             .create_monitor()
             .diagnose_network(self.get_time().saturating_sub(start))
-            .filter(|_| offer.receipts.is_empty() && restart_count == 0);
+            .filter(|_| offer.receipts.is_empty() && restart_count == 0 && report.reason.is_none());
     }
 
     /// Asks the peers of the network file for a newer list than the stored `list`, as an undecided sync does: an
     /// updated app can ship the only live ones. Returns the bytes that this took.
     async fn fetch_shipped_list(&self, state: &mut State, list: &PeerList, deadline: Duration) -> u64 {
-        let mut session = Session::new(&self.network.consensus, &[], self.options.environment.clone());
+        let mut session = self.create_session(&[]);
         let (base, monitor) = (state.clone(), session.create_monitor());
-        let mut queries = Queries::new(self, &mut session, &[], deadline);
+        let mut queries = Queries::new(self, &mut session, deadline);
+        let trigger = queries.draw_shipped_sources(list, &[]);
         tokio::select! {
-            _ = queries.update_list(state, list, false) => {}
+            _ = queries.update_list(state, trigger) => {}
             () = monitor.wait_for_failure() => {}
         }
         let publisher = ListPublisher::from_network(&self.network);

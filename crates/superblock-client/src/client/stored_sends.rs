@@ -2,24 +2,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::PoisonError,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use superblock_chain::{Hash, Transaction};
 use superblock_client_core::{
-    query::Suspended,
+    query::{Offer, OfferRun, QueryPeers, SearchResults, Suspended, UploadPermission},
+    state::{KnownStableSends, LedgerChanges, SendLedger, Sends, StoredSend},
     sync::{StoredChain, StoredTipRelation, VerifiedChain},
 };
 
-use super::{
-    Client, blocking_write::run_write, notices::KnownStableSends, offer::Offer, queries::Queries,
-    search_results::SearchResults,
-};
-use crate::{
-    BlockId, BlockStatus, ClientError, PaymentStatus, SendStatus, SentPayment, StoredTip,
-    state::{LedgerChanges, SendLedger, Sends, StoredSend},
-};
+use super::{context::Client, queries::Queries};
+use crate::{BlockId, ClientError, SentPayment, StoredTip};
 
 /// One call resends at most so many transactions, and stops after so many bytes.
 const MAXIMUM_RESEND_COUNT: usize = 64;
@@ -27,21 +21,10 @@ const MAXIMUM_RESEND_BYTES: usize = 16 * 1024;
 /// From this backoff step on, a resend awaits every drawn peer: the fast ones may be dropping the transaction.
 const FULL_WINDOW_STEP: u32 = 3;
 
-/// A call with a strict timeout waits at least so long for other writers.
-const MINIMUM_WRITE_WAIT: Duration = Duration::from_millis(250);
-
 /// Each id that a call checks, with its stored block.
 pub(super) type CheckedSends = BTreeMap<Hash, Option<BlockId>>;
 
 impl Client {
-    /// Fails while the state file is corrupt.
-    pub(super) fn read_ledger(&self) -> Result<SendLedger, ClientError> {
-        match &self.state_file {
-            Some(state_file) => state_file.read_ledger(),
-            None => Ok(self.stage_update(|ledger| ledger.clone())),
-        }
-    }
-
     /// Returns the last tip that a client of this state has verified, without using the network. Only a sync shows
     /// whether it is still on the chain. Fails while the state file is corrupt.
     pub fn get_stored_tip(&self) -> Result<Option<StoredTip>, ClientError> {
@@ -76,51 +59,10 @@ impl Client {
         Ok(self.update_sends(Duration::MAX, resume).await??)
     }
 
-    /// Applies `update` in memory, whether or not the state file is usable. The next write stores the change.
-    pub(super) fn stage_update<R>(&self, update: impl FnOnce(&mut SendLedger) -> R) -> R {
-        match &self.state_file {
-            Some(state_file) => state_file.stage_update(update),
-            None => update(&mut self.unsaved_sends.lock().unwrap_or_else(PoisonError::into_inner)),
-        }
-    }
-
     /// Adds `update` to the `changes` of an attempt. No write stores them and no other call sees them, because a
     /// query can still bring a claim that discards the attempt's chain.
     fn defer_update<R>(&self, changes: &mut LedgerChanges, update: impl FnOnce(&mut SendLedger) -> R) -> R {
         changes.add_update(self.stage_update(|ledger| ledger.clone()), update)
-    }
-
-    /// Returns when a write stops waiting for others, in a call that ends at the clock reading `deadline`.
-    pub(super) fn compute_wait_deadline(&self, deadline: Duration) -> Option<Instant> {
-        let duration = deadline.saturating_sub(self.get_time()).max(MINIMUM_WRITE_WAIT);
-        Instant::now().checked_add(duration).filter(|_| self.options.is_timeout_strict)
-    }
-
-    /// Applies `update` atomically and durably, even if the call is cancelled. It does not wait for a running call.
-    pub(super) async fn update_sends<R: Send + 'static>(
-        &self,
-        deadline: Duration,
-        update: impl Fn(&mut Sends) -> R + Send + 'static,
-    ) -> Result<R, ClientError> {
-        let Some(state_file) = self.state_file.clone() else {
-            return self.update_sends_blocking(deadline, update);
-        };
-        let wait_deadline = self.compute_wait_deadline(deadline);
-        run_write(move || state_file.update_contents(wait_deadline, |_, ledger| update(&mut ledger.sends)))
-            .await
-    }
-
-    /// Like [`Self::update_sends`], for a change whose result no cancellation may discard.
-    pub(super) fn update_sends_blocking<R>(
-        &self,
-        deadline: Duration,
-        update: impl Fn(&mut Sends) -> R,
-    ) -> Result<R, ClientError> {
-        match &self.state_file {
-            Some(file) => file
-                .update_contents(self.compute_wait_deadline(deadline), |_, ledger| update(&mut ledger.sends)),
-            None => Ok(self.stage_update(|ledger| update(&mut ledger.sends))),
-        }
     }
 
     /// Moves the sends to the `verified` chain of a sync that began with `stored`, unless another process has
@@ -165,7 +107,7 @@ impl Client {
                     .sends
                     .iter_mut()
                     .filter(is_unchanged)
-                    .for_each(|send| apply_search_results(send, search_results));
+                    .for_each(|send| search_results.update_send(send));
             }
         });
     }
@@ -196,36 +138,17 @@ impl Client {
         ledger.sends.iter().map(|send| send.payment).filter(|payment| ids.contains(&payment.id)).collect()
     }
 
+    /// A transaction is missing after a withdrawal, and after a failure to store it.
+    pub(super) fn check_upload(&self, ids: &[Hash]) -> UploadPermission {
+        let stored_count = self
+            .stage_update(|ledger| ledger.sends.iter().filter(|send| ids.contains(&send.payment.id)).count());
+        if stored_count < ids.len() { UploadPermission::Denied } else { UploadPermission::Granted }
+    }
+
     pub(super) fn has_due_resend(&self) -> bool {
         let unix_time = self.get_unix_time();
         self.stage_update(|ledger| ledger.sends.iter().any(|send| send.is_resend_due(unix_time)))
     }
-}
-
-fn apply_search_results(send: &mut StoredSend, search_results: &SearchResults) {
-    let mut block = send.get_last_block();
-    let block_status = block.map(|block| search_results.get_block_status(block));
-    let (payment, _) = search_results.track_payment(send.payment.id, &mut block);
-    match block_status {
-        Some(BlockStatus::OnChain) | None => {}
-        Some(BlockStatus::Orphaned) => send.record_orphaning(),
-        Some(BlockStatus::Unknown) => return,
-    }
-    let sent = &mut send.payment;
-    sent.status = match payment.status {
-        PaymentStatus::Confirmed => SendStatus::Confirmed,
-        _ if block_status == Some(BlockStatus::Orphaned) => SendStatus::Orphaned,
-        PaymentStatus::Pending => SendStatus::Pending,
-        PaymentStatus::NotFound if sent.status == SendStatus::Pending => SendStatus::Unknown,
-        _ => sent.status,
-    };
-    (sent.block, send.unchecked_block) = (block, None);
-    sent.confirmation_count = payment.confirmation.map(|found| found.confirmation_count);
-    sent.is_stable = payment.confirmation.is_some_and(|found| {
-        found.block.height <= search_results.stable_height
-            && found.confirmation_count >= search_results.stable_confirmation_count
-    });
-    send.is_unreported = sent.is_stable;
 }
 
 /// Records an attempt of each due send, those with the fewest attempts first, and returns their offer.
@@ -247,7 +170,11 @@ fn begin_resends(sends: &mut Sends, unix_time: u64) -> Option<Offer> {
 
 impl Queries<'_> {
     /// Resends the sends that are due after `changes`. The call's last write stores what remains unsaved, or reports the failure.
-    pub(super) async fn resend_transactions(&mut self, changes: &mut LedgerChanges) -> Result<(), Suspended> {
+    pub(super) async fn resend_transactions(
+        &mut self,
+        peers: &QueryPeers<'_>,
+        changes: &mut LedgerChanges,
+    ) -> Result<(), Suspended> {
         let (client, unix_time) = (self.client, self.client.get_unix_time());
         if client.get_time() >= self.deadline {
             return Ok(());
@@ -262,7 +189,7 @@ impl Queries<'_> {
         let Some(mut offer) = offer else { return Ok(()) };
         // A process that is killed during the offer keeps its backoffs.
         let _ = client.update_sends(self.deadline, |_| ()).await;
-        self.run_offer(&mut offer).await?;
+        self.run_handler(&mut OfferRun::new(&mut offer, peers, |ids| client.check_upload(ids))).await?;
         let accepted_ids = offer.list_accepted_ids();
         client.defer_update(changes, |ledger| {
             let accepted = ledger.sends.iter_mut().filter(|send| accepted_ids.contains(&send.payment.id));

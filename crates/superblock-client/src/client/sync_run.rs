@@ -3,22 +3,23 @@
 use std::time::Duration;
 
 use superblock_client_core::{
-    Allowance, Traffic,
+    Allowance, Traffic, TrafficBudget,
+    call::CallEvidence,
+    query::{ListTrigger, QUERY_TIMEOUT},
+    state::State,
     sync::{Action, Candidate, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
 };
 use superblock_wire::{
-    PeerAddress, PeerList,
+    PeerList,
     datagram::{DatagramReply, DatagramRequest, Tag},
 };
-use tokio::sync::watch;
 
 use super::{
-    Client,
-    call_evidence::CallEvidence,
+    context::{Client, NetworkHint},
     progress::{ListFallback, ProgressMachine},
-    queries::{QUERY_TIMEOUT, Queries},
+    queries::Queries,
 };
-use crate::{Progress, UndecidedReason, io::Session, state::State};
+use crate::{Progress, UndecidedReason, environment::create_generator, io::Session};
 
 /// The peers that get a datagram while UDP is believed to be blocked.
 const UDP_PROBE_COUNT: usize = 2;
@@ -36,23 +37,21 @@ fn send_udp_probes(session: &mut Session, peer_count: usize) {
     }
 }
 
-/// What the next sync should assume about the network.
+/// What the attempts of one call share.
 #[derive(Default)]
-pub(super) enum NetworkHint {
-    #[default]
-    None,
-    /// The phone has moved to one that may block UDP.
-    Changed,
-    /// A sync that starts before the clock reading `end_time` is the retry of one that met an overload.
-    Overloaded { end_time: Duration },
+pub(super) struct CallContext {
+    pub(super) evidence: CallEvidence,
+    pub(super) budget: TrafficBudget,
+    /// Whether a claim has restarted an attempt with resends. Further resends would bring further claims, and use up the time.
+    pub(super) skips_resends: bool,
+    /// Whether the call has asked for a newer list before its draw. If that fails, it draws from its own.
+    pub(super) has_requested_list: bool,
 }
 
 /// A sync with its sockets. Its machine is in the call's evidence.
 pub(super) struct SyncRun {
     pub(super) session: Session,
     pub(super) list: PeerList,
-    /// The addresses of its peers, in draw order.
-    drawn: Vec<PeerAddress>,
     candidates: Vec<Candidate>,
     /// Whether any datagram has been answered, such as a probe.
     has_reply: bool,
@@ -61,31 +60,31 @@ pub(super) struct SyncRun {
 }
 
 impl Client {
-    pub(super) fn replace_network_hint(&self, hint: NetworkHint) -> NetworkHint {
-        std::mem::replace(&mut self.network_hint.lock().expect("no holder of the lock can panic"), hint)
-    }
-
     /// Creates a sync with the nodes of `list` that ends at the clock reading `deadline`.
     pub(super) fn start_sync(
         &self,
         list: PeerList,
         state: &State,
-        evidence: &mut CallEvidence,
+        CallContext { evidence, budget, has_requested_list, .. }: &mut CallContext,
         deadline: Duration,
     ) -> SyncRun {
         let environment = &self.options.environment;
         let unix_time = environment.clock.get_unix_time();
-        let ((drawn, inheritance), roles) = (evidence.draw_peers(&list), &list.roles);
+        let ((drawn, inheritance), roles) =
+            (evidence.draw_peers(&list, &mut create_generator()), &list.roles);
         let additional_peer_count = evidence.additional_peer_count;
-        let mut session =
-            Session::new(&self.network.consensus, &drawn, environment.clone()).with_roles(roles);
-        session.budget = evidence.budget.clone();
+        let mut session = self.create_session(&drawn).with_roles(roles);
+        session.budget = budget.clone();
         let mut candidate_list = session.build_candidate_list();
         // With monitors, the list has every signing key, and no peer is skipped.
         if roles.monitors.is_empty() {
             state.peer_memory.annotate_candidates(&mut candidate_list.peers, unix_time);
         }
-        candidate_list.version = self.find_known_version(state).filter(|_| !evidence.has_requested_list);
+        // An entry's word is not worth a round trip soon after a download has failed.
+        let accepts_newer_list = !*has_requested_list
+            && (!roles.monitors.is_empty() || state.peer_memory.is_list_retry_due(unix_time));
+        candidate_list.version =
+            self.get_list_rules().find_known_version(state).filter(|_| accepts_newer_list);
         let candidates = candidate_list.peers.clone();
         let mut options = self.build_sync_options(deadline);
         options.peer_count = options.peer_count.saturating_add(additional_peer_count);
@@ -106,43 +105,31 @@ impl Client {
         let mut machine = session.create_sync(options, candidate_list, state.chain.clone());
         inheritance.apply_to(&mut machine, &list);
         evidence.sync = Some(Box::new(machine));
-        SyncRun { session, list, drawn, candidates, has_reply: false, started_at: self.get_time() }
+        SyncRun { session, list, candidates, has_reply: false, started_at: self.get_time() }
     }
 
-    /// Runs the sync in `evidence` until it has an outcome, and updates all of `state` but its chain.
+    /// Runs the sync in `context` until it has an outcome, and updates all of `state` but its chain.
     pub(super) async fn run_sync(
         &self,
         run: &mut SyncRun,
         state: &mut State,
-        evidence: &mut CallEvidence,
+        context: &mut CallContext,
         deadline: Duration,
         silence_limit: Option<Duration>,
         progress: &mut Progress,
     ) -> SyncOutcome {
-        let SyncRun {
-            session,
-            list: PeerList { peers: list, version, .. },
-            drawn,
-            candidates,
-            has_reply,
-            ..
-        } = run;
+        let SyncRun { session, list, candidates, has_reply, .. } = run;
         let (timeout, unix_time) = (deadline.saturating_sub(self.get_time()), self.get_unix_time());
         let list_fallback = ListFallback {
             time: timeout - QUERY_TIMEOUT.min(timeout / 4),
-            list_version: *version,
-            has_other_peers: *version > 0 && self.network.peers.iter().any(|peer| !list.contains(peer)),
+            known_version: self.get_list_rules().find_known_version(state).unwrap_or(u64::MAX),
+            has_other_peers: !self.get_list_rules().list_shipped_peers(list).is_empty(),
         };
-        let (list_delay, (answers, answer_receiver)) =
-            (self.options.sync.claim_timeout.min(timeout / 2), watch::channel(Vec::new()));
-        let machine = evidence.sync.as_deref_mut().expect("`start_sync` has created it");
+        let machine = context.evidence.sync.as_deref_mut().expect("`start_sync` has created it");
         let on_input = |input: &Input<'_>| {
             *has_reply = *has_reply
                 || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
         };
-        let mut list_session = session.create_sibling(drawn);
-        let mut list_queries = Queries::new(self, &mut list_session, &[], deadline);
-        list_queries.claim_nonce = machine.create_query_nonce();
         let monitor = session.create_monitor();
         let progress_machine = ProgressMachine {
             client: self,
@@ -151,24 +138,24 @@ impl Client {
             monitor,
             list_fallback,
             silence_limit,
-            answers,
+            now: Duration::ZERO,
         };
         let outcome = tokio::select! {
             biased;
-            // This comes first, so that the sync sees its bytes in the same poll.
-            never = list_queries.watch_list_versions(state, answer_receiver, list_delay) => match never {},
             never = session.probe_portal() => match never {},
             outcome = session.run_machine(progress_machine, on_input) => outcome,
         };
-        let newer_sources = machine.list_newer_sources().to_vec();
-        for (address, response) in &list_queries.claims {
-            evidence.add_query_response(&self.network.consensus, address, response);
-        }
-        if !newer_sources.is_empty() {
-            evidence.has_requested_list = true;
-            // These nodes are not drawn, so their claims are no answers. The next sync notices a suspension too.
-            let _ =
-                Queries::new(self, session, &[], deadline).fetch_attested_list(state, &newer_sources).await;
+        if let sources @ [entry, ..] = machine.list_newer_sources() {
+            context.has_requested_list = true;
+            let trigger = if list.roles.monitors.is_empty() {
+                let peers = (0..candidates.len()).take(self.options.sync.peer_count);
+                let machines = peers.map(|peer| Endpoint { peer, replica: 0 }).collect();
+                ListTrigger::Hello(*entry, machines, self.options.sync.claim_timeout.min(timeout / 4))
+            } else {
+                ListTrigger::Attestations(sources)
+            };
+            // The next sync notices a suspension too.
+            let _ = Queries::new(self, session, deadline).with_state(state).update_list(state, trigger).await;
             return outcome;
         }
 
@@ -186,7 +173,7 @@ impl Client {
         state.peer_memory.record_outcome(candidates, &outcome, unix_time);
         state
             .peer_memory
-            .prune_records(|key| list.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
+            .prune_records(|key| list.peers.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
         outcome
     }
 

@@ -6,9 +6,9 @@ use std::{
 };
 
 use superblock_chain::Hash;
+use superblock_client_core::query::{ProvenBlock, SearchResults};
 use tokio::sync::Notify;
 
-use super::search_results::{ProvenBlock, SearchResults};
 use crate::{BlockId, Payment, PaymentEvent, PaymentStatus};
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -139,7 +139,7 @@ impl NetworkMonitor {
     /// For a session that has ended after `duration`. Returns `None` if the peers are the likelier cause.
     pub(crate) fn diagnose_network(&self, duration: Duration) -> Option<NetworkFailure> {
         let log = self.log.borrow();
-        let has_connected = self.stream_counter.count_bytes() > 0;
+        let has_connected = log.has_answer || self.stream_counter.count_bytes() > 0;
         let has_failure = log.count_peers(Contact::Pending) < log.contacts.len();
         if log.is_portal_likely() && 3 * log.count_peers(Contact::ForeignReply) > log.contacts.len() {
             Some(NetworkFailure::CaptivePortal)

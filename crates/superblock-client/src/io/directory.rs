@@ -8,7 +8,6 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     net::{IpAddr, SocketAddr},
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
     task::{Context, Poll},
     time::Duration,
 };
@@ -75,16 +74,6 @@ pub(super) enum Dispatch {
     NoAddress(Action, String),
 }
 
-/// The addresses that each listed name has resolved to. Clones share them.
-#[derive(Clone, Default)]
-struct LookupLog(Arc<Mutex<BTreeMap<PeerAddress, Vec<SocketAddr>>>>);
-
-impl LookupLog {
-    fn lock_addresses(&self) -> MutexGuard<'_, BTreeMap<PeerAddress, Vec<SocketAddr>>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
 /// Fails if no address of `peer` has a route, because a failed query can hide the other address family or the NAT64
 /// prefix. A listed IPv6 address depends on no query.
 async fn resolve_peer(
@@ -109,31 +98,16 @@ pub(super) struct Directory {
     lookups: BTreeMap<Endpoint, Lookup>,
     /// The peers that the running state machine has contacted. It may not know the others.
     contacted_peers: BTreeSet<usize>,
-    lookup_log: LookupLog,
-    /// The `lookup_log` of another directory, whose entries replace lookups.
-    reused_lookups: LookupLog,
 }
 
 impl Directory {
     pub(super) fn new(addresses: &[PeerAddress], resolver: Option<Resolver>) -> Self {
-        let mut directory = Self {
-            peers: Vec::new(),
-            resolver,
-            lookups: BTreeMap::new(),
-            contacted_peers: BTreeSet::new(),
-            lookup_log: LookupLog::default(),
-            reused_lookups: LookupLog::default(),
-        };
+        let mut directory =
+            Self { peers: Vec::new(), resolver, lookups: BTreeMap::new(), contacted_peers: BTreeSet::new() };
         for address in addresses {
             directory.add_address(address);
         }
         directory
-    }
-
-    /// Takes the addresses of each name that `other` has resolved by the time of its use. They can lack machines, so
-    /// this directory must not serve a sync.
-    pub(super) fn reuse_lookups(&mut self, other: &Self) {
-        self.reused_lookups = other.lookup_log.clone();
     }
 
     pub(super) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
@@ -166,10 +140,6 @@ impl Directory {
             is_remembered: false,
         };
         self.peers.iter().map(create_candidate).collect()
-    }
-
-    pub(super) fn count_peers(&self) -> usize {
-        self.peers.len()
     }
 
     pub(super) fn count_replicas(&self, peer: usize) -> usize {
@@ -235,13 +205,9 @@ impl Directory {
             return Dispatch::Ready(action);
         };
         if needs_address && !self.lookups.contains_key(&endpoint) {
-            let known_addresses = self.reused_lookups.lock_addresses().get(&replica.listed).cloned();
             let (resolver, listed, has_route) = (resolver.clone(), replica.listed.clone(), has_route.clone());
             let is_repeat = replica.lookup_error.is_some();
             let addresses = Box::pin(async move {
-                if let Some(addresses) = known_addresses {
-                    return Ok(HostAddresses { addresses, unrouted_addresses: Vec::new() });
-                }
                 if is_repeat {
                     sleep(LOOKUP_RETRY_DELAY).await;
                 }
@@ -293,9 +259,6 @@ impl Directory {
                 let siblings =
                     Vec::from_iter(addresses[1..].iter().map(|address| replica.create_sibling(*address)));
                 *replica = Replica { unrouted_addresses, ..replica.create_sibling(addresses[0]) };
-                if matches!(replica.listed.host, Host::Name(_)) {
-                    self.lookup_log.lock_addresses().insert(replica.listed.clone(), addresses);
-                }
                 replicas.extend(siblings);
             }
             Err(error) => replica.lookup_error = Some(error.to_string()),

@@ -4,7 +4,6 @@
 //! closes its sockets.
 
 mod connection;
-mod datagram;
 mod diagnosis;
 mod dial;
 mod directory;
@@ -24,7 +23,6 @@ use std::{
     time::Duration,
 };
 
-pub use datagram::{DatagramSocket, UdpSockets};
 pub use diagnosis::NetworkFailure;
 pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
@@ -41,7 +39,7 @@ use superblock_net::{
     dial::is_resource_exhaustion,
     transport::{ByteCounter, TransportError},
 };
-use superblock_wire::{Host, PeerAddress, Roles};
+use superblock_wire::{Host, PeerAddress, PublicKey, Roles};
 use tokio::sync::watch;
 
 use self::{
@@ -53,6 +51,7 @@ use self::{
     read_pass::ReadPass,
     routes::{DEFAULT_ROUTE_ADDRESSES, RouteMonitor},
 };
+pub use crate::datagram_socket::{DatagramSocket, UdpSockets};
 use crate::{Environment, environment::draw_seed};
 
 /// An [`Input`] that owns its bytes.
@@ -77,8 +76,6 @@ pub struct Session {
     routes: RouteMonitor,
     firewall: FirewallMonitor,
     proxy: ProxyMonitor,
-    /// The peers whose connections have had a failure of the device or its proxy since their last message.
-    pub(crate) interrupted_peers: BTreeSet<usize>,
     events: VecDeque<Event>,
     read_pass: ReadPass,
     has_received_datagram: bool,
@@ -112,7 +109,6 @@ impl Session {
             routes: RouteMonitor::default(),
             firewall: FirewallMonitor::default(),
             proxy: ProxyMonitor::default(),
-            interrupted_peers: BTreeSet::new(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
             has_received_datagram: false,
@@ -134,10 +130,6 @@ impl Session {
         self
     }
 
-    pub(crate) fn has_monitors(&self) -> bool {
-        self.role_counts[0] > 0
-    }
-
     /// Returns [`Self::list_candidates`] by role.
     pub fn build_candidate_list(&self) -> CandidateList {
         let (mut peers, [monitor_count, entry_count]) = (self.list_candidates(), self.role_counts);
@@ -156,10 +148,8 @@ impl Session {
         self.directory.get_listed_address(endpoint)
     }
 
-    /// Returns the first listed address of each candidate.
-    pub(crate) fn list_addresses(&self) -> Vec<PeerAddress> {
-        let peers = 0..self.directory.count_peers();
-        peers.map(|peer| self.get_address(Endpoint { peer, replica: 0 }).clone()).collect()
+    pub(crate) fn get_key(&self, peer: usize) -> PublicKey {
+        self.get_address(Endpoint { peer, replica: 0 }).key
     }
 
     /// Returns the listed addresses that had not resolved when the last state machine ended.
@@ -174,20 +164,6 @@ impl Session {
     /// Returns the bytes sent and received so far, handshakes included.
     pub fn count_bytes(&self) -> u64 {
         self.stream_counter.count_bytes() + self.datagram_byte_count
-    }
-
-    /// Returns a session that runs beside this one. The machine of each gets the other's stream bytes as
-    /// [`Input::Bytes`] too, so that no peer times out because the other has filled the link. It reuses this
-    /// session's lookups, which can take longer than a query's timeout, and must not run a sync.
-    pub(crate) fn create_sibling(&self, peers: &[PeerAddress]) -> Self {
-        let mut sibling = Self {
-            stream_counter: self.stream_counter.clone(),
-            budget: self.budget.clone(),
-            interruption: self.interruption.clone(),
-            ..Self::new(&self.consensus, peers, self.environment.clone())
-        };
-        sibling.directory.reuse_lookups(&self.directory);
-        sibling
     }
 
     /// Returns whether a datagram was sent.
@@ -214,7 +190,7 @@ impl Session {
             stored,
             unix_time,
             draw_seed(),
-            self.budget.clone(),
+            self.budget.clone_at(self.environment.clock.get_elapsed_time()),
         );
         let peers = self.directory.list_unresolved_peers().filter(|peer| *peer < candidate_count);
         peers.for_each(|peer| machine.mark_unresolved(peer));
@@ -272,16 +248,6 @@ impl Session {
                 }
                 Event::Other(input) => input,
             };
-            match input {
-                Input::Disconnect { connection, failure: ConnectionFailure::Local, .. }
-                | Input::UnsentRequest(connection)
-                    if machine.get_read_limit(connection) > 0 =>
-                {
-                    _ = self.interrupted_peers.insert(connection.endpoint.peer)
-                }
-                Input::Message(connection, _) => _ = self.interrupted_peers.remove(&connection.endpoint.peer),
-                _ => {}
-            }
             on_input(&input);
             let wake_time = now.saturating_add(timeout);
             now = self.environment.clock.get_elapsed_time().saturating_sub(start);

@@ -13,8 +13,21 @@ use std::{
 use rand::Rng;
 use superblock_net::{copy_file_access, flush_directory};
 
-use super::Storage;
 use crate::environment::create_generator;
+
+/// One byte string that several processes share. Any of them can be suspended or killed at any time, so no call may
+/// wait for another process.
+pub(crate) trait Storage: Send + Sync {
+    /// Returns `None` if nothing is stored.
+    fn load(&self) -> io::Result<Option<Vec<u8>>>;
+
+    /// Stores `bytes` atomically and durably if [`Self::load`] would return `expected`. Otherwise, and possibly during
+    /// another swap, it returns false and changes nothing. After an error, either version may be stored.
+    fn compare_and_swap(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool>;
+
+    /// Keeps a copy of the stored bytes if they are still `corrupt_bytes`. They may be other data, named by mistake.
+    fn back_up_corruption(&self, corrupt_bytes: &[u8]) -> io::Result<()>;
+}
 
 /// A longer file is read only this far, and so fails its checksum.
 const MAXIMUM_READ_BYTES: u64 = 4 << 20;

@@ -8,10 +8,13 @@ use std::{
 };
 
 use superblock_chain::Consensus;
-use superblock_client_core::state::{FORMAT_VERSION, FormatError, StateTracker};
+use superblock_client_core::{
+    state::{FORMAT_VERSION, FormatError, ListPublisher, SendLedger, SignedList, State, StateTracker},
+    sync::StoredChain,
+};
 use superblock_net::follow_links;
 
-use super::{ListPublisher, SendLedger, SignedList, State, Storage, file_storage::FileStorage};
+use super::file_storage::{FileStorage, Storage};
 use crate::{ClientError, ProcessLocal};
 
 /// A write fails if so many others overtake it.
@@ -221,6 +224,17 @@ impl StateFile {
             "other processes overtook {MAXIMUM_CONFLICT_COUNT} writes"
         ))))
     }
+}
+
+/// Stores `chain` at `path` as if a client had adopted and reported it, unless the file holds a heavier chain.
+/// No later sync adopts less work, so `chain` must come from a trusted source.
+pub fn import_chain(path: &Path, consensus: &Consensus, chain: StoredChain) -> Result<(), ClientError> {
+    StateFile::open(path, consensus.clone(), None)?.update_contents(None, |state, ledger| {
+        if !ledger.is_heavier_than(Some(&chain)) {
+            ledger.replace_chain(&chain, None);
+            (state.chain, ledger.tip_notice) = (Some(chain.clone()), None);
+        }
+    })
 }
 
 #[cfg(test)]

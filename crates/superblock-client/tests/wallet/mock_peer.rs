@@ -14,14 +14,14 @@ use superblock_client::Stream;
 use superblock_net::transport::{self, ByteCounter};
 use superblock_proof::Prover;
 use superblock_wire::{
-    Attestation, Complaint, KeyPair, KnownTip, Marks, RelayedAttestations, Request, Response, SignedPeerList,
-    StreamResponder, TipSource, build_unknown_tip,
+    AdmissionStage, Attestation, Complaint, KeyPair, KnownTip, Marks, RelayedAttestations, Request, Response,
+    SignedPeerList, StreamHello, StreamResponder, TipSource, build_unknown_tip, build_wait_response,
     datagram::{DatagramReply, DatagramRequest, DatagramResponder, SignedClaim},
     decode, encode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
     relay::{RelayBatch, RelayRequest, RelayedClaims, shorten_key},
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// A relay omits a machine that is slower.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(400);
@@ -69,6 +69,9 @@ pub struct MockPeer {
     pub complaints: Mutex<Vec<Complaint>>,
     /// The monitors whose attestations it relays.
     pub monitors: Mutex<Vec<Weak<MockPeer>>>,
+    /// It answers each client that accepts waits with a ticket for this time, until then.
+    pub admission_time: Mutex<Option<Instant>>,
+    pub is_busy: AtomicBool,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
 }
@@ -125,6 +128,14 @@ impl TipSource for MockPeer {
 
     fn is_ready(&self) -> bool {
         self.is_ready.load(Ordering::Relaxed)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.is_busy.load(Ordering::Relaxed) || !self.get_wait(AdmissionStage::Hello).is_zero()
+    }
+
+    fn get_wait(&self, _: AdmissionStage) -> Duration {
+        self.admission_time.lock().unwrap().map_or(Duration::ZERO, |time| time - Instant::now())
     }
 
     fn is_pending(&self, id: &Hash) -> bool {
@@ -195,6 +206,8 @@ impl MockPeer {
             complaints: Mutex::default(),
             monitors: Mutex::default(),
             is_ready: AtomicBool::new(true),
+            admission_time: Mutex::default(),
+            is_busy: AtomicBool::new(false),
             connection_count: AtomicU64::new(0),
             open_connection_count: AtomicU64::new(0),
         }
@@ -270,11 +283,18 @@ impl MockPeer {
         message: &[u8],
     ) -> Option<(Vec<Vec<u8>>, bool)> {
         self.wait_for_round_trip().await;
+        if let Some(response) = build_wait_response(self, &decode(message).unwrap()) {
+            return Some((vec![encode(&response)], true));
+        }
         let Some(requests) = responder.unpack_request(self, decode(message).unwrap()).unwrap() else {
             return Some((vec![encode(&build_unknown_tip(self))], false));
         };
         let (mut messages, mut longest_delay, mut is_stalled) = (Vec::new(), Duration::ZERO, false);
         for request in requests {
+            if StreamHello::from_request(&request).is_some() {
+                messages.extend(responder.build_responses(self, &request).unwrap().iter().map(encode));
+                continue;
+            }
             self.requests.lock().unwrap().push(request.clone());
             let last_transaction = self.transactions.lock().unwrap().last().cloned();
             let mut responses = match last_transaction {

@@ -1,6 +1,7 @@
 //! Payment proofs.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -138,7 +139,7 @@ async fn peer_that_changes_its_chain_after_the_sync_proves_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeated_transaction_counts_from_its_first_block() {
+async fn repeated_transaction_counts_from_its_first_block_unless_the_first_peer_hides_that() {
     let (network, transaction) = (TestNetwork::new(8), build_transaction("main", 5));
     let (id, mut chain) = (transaction.compute_id(), build_branch("main", TIP_HEIGHT - 1, TIP_HEIGHT - 1));
     chain.mine_block(chain.read_tip().unwrap().header.timestamp + 60, vec![transaction]);
@@ -150,8 +151,32 @@ async fn repeated_transaction_counts_from_its_first_block() {
     network.set_prover(&build_prover(chain));
     network.peers.iter().for_each(|peer| set_inclusion_proof(peer, repeated.clone()));
     assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, 1);
-    set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(1)));
-    assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, TIP_HEIGHT - 4);
+    set_inclusion_reaction(&network.peers[0], || Reaction::Answer);
+    let mut counts = BTreeSet::new();
+    for _ in 0..160 {
+        counts.insert(find_confirmation(&network, id).await.unwrap().confirmation_count);
+    }
+    assert_eq!(counts, [1, TIP_HEIGHT - 4].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmation_makes_one_connection_and_a_stalled_peer_adds_two() {
+    for height in [7, TIP_HEIGHT] {
+        let (network, id) = (TestNetwork::new(24), build_transaction("main", height).compute_id());
+        network.set_round_trip(Duration::from_millis(100));
+        assert!(find_confirmation(&network, id).await.is_some());
+        assert_eq!(network.count_connections(), 1);
+
+        let has_stalled = Arc::new(AtomicBool::new(false));
+        for peer in &network.peers {
+            let has_stalled = has_stalled.clone();
+            set_inclusion_reaction(peer, move || {
+                if has_stalled.swap(true, Ordering::Relaxed) { Reaction::Answer } else { Reaction::Ignore }
+            });
+        }
+        assert!(find_confirmation(&network, id).await.is_some());
+        assert_eq!(network.count_connections(), 1 + 3);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -292,17 +317,21 @@ async fn payment_after_a_pause_in_mining_is_pending_until_it_has_one_confirmatio
 #[tokio::test(start_paused = true)]
 async fn two_of_24_peers_that_withhold_or_delay_payment_answers_delay_at_most_two_calls() {
     let reactions = [|| Reaction::Ignore, || Reaction::AnswerAfter(Duration::from_secs(7))];
-    for (branch, expected) in [("main", PaymentStatus::Confirmed), ("absent", PaymentStatus::NotFound)] {
+    for (branch, expected, milliseconds) in
+        [("main", PaymentStatus::Confirmed, 600), ("absent", PaymentStatus::NotFound, 1000)]
+    {
+        let fast_duration = Duration::from_millis(milliseconds);
         for react in reactions {
             let (network, id) =
                 (TestNetwork::new(24), build_transaction(branch, TIP_HEIGHT - 5).compute_id());
             network.set_round_trip(Duration::from_millis(100));
             network.peers[..2].iter().for_each(|peer| set_inclusion_reaction(peer, react));
             let mut slow_call_count = 0;
-            for _ in 0..30 {
+            // Only the first peer gets a request for a mined payment.
+            for _ in 0..180 {
                 let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
                 assert_eq!(report.get_status(), expected);
-                slow_call_count += usize::from(report.sync.elapsed > Duration::from_secs(1));
+                slow_call_count += usize::from(report.sync.elapsed > fast_duration);
             }
             assert!((1..=2).contains(&slow_call_count), "{branch}: {slow_call_count}");
         }

@@ -137,16 +137,16 @@ async fn sync_with_a_minority_leaves_time_for_the_newer_list() {
     listed.publish_list(5, 20..28);
     listed.stop_peers(1..8);
     let report = listed.network.open_client().sync(Duration::from_secs(3)).await.unwrap();
-    assert_eq!((report.result.err(), report.list_version), (None, 5));
+    assert_eq!((report.result.as_ref().err(), report.list_version), (None, 5), "{report:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn sync_that_uses_up_its_timeout_still_stores_the_list() {
+async fn sync_that_would_use_up_its_timeout_leaves_time_for_the_list_that_most_peers_name() {
     let listed = ListedNetwork::new(8);
     listed.publish_list(5, 20..28);
     listed.stop_peers(5..8);
     let report = listed.network.open_client().sync(Duration::from_secs(3)).await.unwrap();
-    assert_eq!((report.result.unwrap_err().get_code(), report.elapsed.as_secs()), ("deadline", 3));
+    assert_eq!((report.result.err(), report.list_version), (None, 5));
     listed.expect_peers(20..28).await;
 }
 
@@ -212,21 +212,16 @@ async fn peers_of_an_updated_app_replace_a_stored_list_that_is_all_dead() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lists_of_many_false_versions_are_bounded_and_stop_the_timeouts_while_they_arrive() {
-    // The duration varies by 181 ms with the sync's random choices, so the shortest ones are compared.
-    let mut durations = [Duration::MAX; 2];
-    for (index, byte_count) in [0, MAXIMUM_PEER_LIST_BYTES].into_iter().enumerate().cycle().take(48) {
-        let listed = ListedNetwork::new(20);
-        (1..20).for_each(|index| listed.serve_list(index..index + 1, index as u64, &vec![0; byte_count]));
-        // The sync waits for this peer's window, and a list is fetched from half the timeout on.
-        listed.stop_peers(0..1);
-        let mut options = listed.network.build_options();
-        (options.sync.peer_count, options.sync.claim_timeout) = (20, Duration::from_secs(10));
-        let report = listed.network.open_with_options(options).sync(Duration::from_secs(16)).await.unwrap();
-        assert_eq!((report.result.is_ok(), listed.count_list_requests()), (true, 8), "{report:?}");
-        durations[index] = durations[index].min(report.elapsed);
-    }
-    assert!(durations[1] > durations[0] + Duration::from_millis(300), "{durations:?}");
+async fn lists_of_many_false_versions_are_bounded() {
+    let listed = ListedNetwork::new(20);
+    (1..20).for_each(|index| {
+        listed.serve_list(index..index + 1, index as u64, &vec![0; MAXIMUM_PEER_LIST_BYTES])
+    });
+    listed.stop_peers(0..1);
+    let mut options = listed.network.build_options();
+    (options.sync.peer_count, options.sync.claim_timeout) = (20, Duration::from_secs(10));
+    let report = listed.network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+    assert!(report.result.is_ok() && (4..=8).contains(&listed.count_list_requests()), "{report:?}");
 }
 
 /// The adversary has a third of the 24 shipped peers, and every key of list 1, with which it serves a fork.
@@ -433,37 +428,16 @@ async fn delisted_peers_make_no_quorum() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn claim_that_arrives_with_a_new_list_stands() {
+async fn source_of_a_list_is_asked_for_no_claim() {
     let mut listed = ListedNetwork::new(8);
     listed.publish_list(5, 8..16);
     listed.expect_peers(0..8).await;
     listed.publish_list(6, 17..25);
     listed.stop_peers(0..16);
     listed.network.network_file.peers = listed.addresses[16..17].to_vec();
-    listed.network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 100)));
-    listed.network.peers[16].set_prover(&build_main_prover(TIP_HEIGHT + 200));
-    let report = listed.network.open_client().sync(TIMEOUT).await.unwrap();
-    let result = report.result.map(|verified| verified.tip.height).map_err(|reason| reason.get_code());
-    assert_eq!((report.list_version, result), (6, Err("no_ready_peer")));
-}
-
-#[tokio::test(start_paused = true)]
-async fn claim_that_arrives_with_a_list_during_the_sync_stands() {
-    let listed = ListedNetwork::new(8);
-    let network = &listed.network;
-    network.disable_relays();
-    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 50)));
-    listed.serve_list(0..1, 5, &listed.sign_list(PUBLISHER_KEY_BYTE, 5, 0..8));
-    // Its connect restarts its timer, so the sync outlasts the download of the list.
-    network.peers[7].set_behavior(|_| Reaction::Ignore);
-    *network.peers[7].round_trip.lock().unwrap() = Duration::from_secs(2);
-    let reorganize_peer = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 200));
-    };
-    let client = network.open_client();
-    let (verified, ()) = tokio::join!(expect_verified(&client), reorganize_peer);
-    assert_eq!(verified.tip.height, TIP_HEIGHT + 200);
+    listed.expect_peers(17..25).await;
+    assert_eq!(*listed.network.peers[16].requests.lock().unwrap(), [Request::NamedPeerList]);
+    assert!(listed.network.peers[16].datagrams.lock().unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

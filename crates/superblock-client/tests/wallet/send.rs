@@ -8,7 +8,7 @@ use std::{
 
 use superblock_chain::{Hash, Transaction};
 use superblock_client::{SendRefusal, compute_transaction_id};
-use superblock_wire::{Request, Response};
+use superblock_wire::{Request, Response, StreamHello, encode};
 
 use crate::support::*;
 
@@ -34,7 +34,12 @@ async fn transaction_reaches_eight_peers_and_never_in_a_handshake() {
         assert_eq!((report.id, report.asked_peer_count), (compute_transaction_id(bytes), 8));
         assert_eq!((report.accepted_peer_count, count_holders(&network, bytes)), (8, 8));
         for handshake in network.peers.iter().flat_map(|peer| peer.handshakes.lock().unwrap().clone()) {
-            assert!(handshake.len() < 8, "{handshake:?}");
+            let requests = vec![encode(&StreamHello::default().to_request()), encode(&Request::Claim)];
+            assert_eq!(
+                handshake.len(),
+                encode(&Request::Batch { tip: None, requests }).len(),
+                "{handshake:?}"
+            );
         }
     }
 }

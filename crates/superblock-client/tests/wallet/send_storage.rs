@@ -504,7 +504,8 @@ async fn withdrawal_ends_an_upload_before_its_reconnect() {
     let count_offers = || network.count_requests(|request| *request == Request::OfferTransaction);
     let (app, extension) = (network.open_client(), network.open_client());
     let (report, ()) = tokio::join!(app.send(PAYMENT, TIMEOUT), async {
-        sleep(Duration::from_millis(850)).await;
+        // The hello, the connect and the handshake precede the upload.
+        sleep(Duration::from_millis(1250)).await;
         extension.withdraw_send(compute_transaction_id(PAYMENT)).await.unwrap().unwrap();
     });
     assert_eq!((report.unwrap().status, count_offers()), (Unknown, 1));

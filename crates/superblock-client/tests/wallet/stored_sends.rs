@@ -51,7 +51,7 @@ pub fn withhold_receipts(network: &TestNetwork) {
 #[tokio::test(start_paused = true)]
 async fn send_is_not_sent_only_if_no_peer_can_have_it() {
     let mut results = Vec::new();
-    for milliseconds in (0..400).step_by(25) {
+    for milliseconds in (0..500).step_by(25) {
         let network = TestNetwork::new(8);
         network.set_round_trip(Duration::from_millis(100));
         let report = send_first_attempt(&network.open_client(), PAYMENT, Duration::from_millis(milliseconds))

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use superblock_chain::{BlockReference, Hash};
 
-use crate::{BlockId, BlockStatus, Confirmation, Payment, PaymentEvent, PaymentEventKind, PaymentStatus};
+use super::payment::{BlockStatus, Confirmation, Payment, PaymentEvent, PaymentEventKind, PaymentStatus};
+use crate::state::{BlockId, SendStatus, StoredSend};
 
 /// A block of the verified chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct ProvenBlock {
-    pub(super) confirmation: Confirmation,
+pub struct ProvenBlock {
+    /// The block and its depth.
+    pub confirmation: Confirmation,
     /// A proof header that commits to the block, or the block itself.
     pub(super) anchor: BlockReference,
 }
@@ -24,7 +26,7 @@ pub(super) struct DenialCounts {
 
 /// The result of a search. By default, everything is unknown.
 #[derive(Clone, Default)]
-pub(super) struct SearchResults {
+pub struct SearchResults {
     pub(super) stable_height: u64,
     /// A stable send needs so many confirmations too, because its count no longer changes.
     pub(super) stable_confirmation_count: u64,
@@ -39,12 +41,13 @@ pub(super) struct SearchResults {
 }
 
 impl SearchResults {
-    pub(super) fn find_block(&self, block: BlockId) -> Option<ProvenBlock> {
+    /// Returns `block` if it is proved to be on the verified chain.
+    pub fn find_block(&self, block: BlockId) -> Option<ProvenBlock> {
         self.blocks.get(&block.height).filter(|proven| proven.confirmation.block.hash == block.hash).copied()
     }
 
     /// A block above the verified tip is unknown unless it is in `removed_hashes`: that tip may be its ancestor.
-    pub(super) fn get_block_status(&self, block: BlockId) -> BlockStatus {
+    pub fn get_block_status(&self, block: BlockId) -> BlockStatus {
         match self.find_block(block) {
             Some(_) => BlockStatus::OnChain,
             None if self.blocks.contains_key(&block.height) => BlockStatus::Orphaned,
@@ -53,7 +56,8 @@ impl SearchResults {
         }
     }
 
-    pub(super) fn get_payment(&self, id: Hash) -> Payment {
+    /// Returns what is known of the payment with `id`.
+    pub fn get_payment(&self, id: Hash) -> Payment {
         self.describe_payment(self.payments.get(&id).copied().unwrap_or(Payment::new_unknown(id)))
     }
 
@@ -79,7 +83,7 @@ impl SearchResults {
     }
 
     /// Updates the `stored_block` of the payment with `id`, and returns the payment with its changes.
-    pub(super) fn track_payment(
+    pub fn track_payment(
         &self,
         id: Hash,
         stored_block: &mut Option<BlockId>,
@@ -98,5 +102,32 @@ impl SearchResults {
             events.push(PaymentEvent { id, kind: PaymentEventKind::Confirmed, block });
         }
         (payment, events)
+    }
+
+    /// Updates the status and the block of `send`.
+    pub fn update_send(&self, send: &mut StoredSend) {
+        let mut block = send.get_last_block();
+        let block_status = block.map(|block| self.get_block_status(block));
+        let (payment, _) = self.track_payment(send.payment.id, &mut block);
+        match block_status {
+            Some(BlockStatus::OnChain) | None => {}
+            Some(BlockStatus::Orphaned) => send.record_orphaning(),
+            Some(BlockStatus::Unknown) => return,
+        }
+        let sent = &mut send.payment;
+        sent.status = match payment.status {
+            PaymentStatus::Confirmed => SendStatus::Confirmed,
+            _ if block_status == Some(BlockStatus::Orphaned) => SendStatus::Orphaned,
+            PaymentStatus::Pending => SendStatus::Pending,
+            PaymentStatus::NotFound if sent.status == SendStatus::Pending => SendStatus::Unknown,
+            _ => sent.status,
+        };
+        (sent.block, send.unchecked_block) = (block, None);
+        sent.confirmation_count = payment.confirmation.map(|found| found.confirmation_count);
+        sent.is_stable = payment.confirmation.is_some_and(|found| {
+            found.block.height <= self.stable_height
+                && found.confirmation_count >= self.stable_confirmation_count
+        });
+        send.is_unreported = sent.is_stable;
     }
 }

@@ -29,7 +29,7 @@ impl<F: FnOnce() -> R, R> Drop for CancellationGuard<F, R> {
 
 /// Returns the result of `write`. The calling thread performs it if the future is dropped after its first poll, or
 /// if the process can start no thread.
-pub(super) async fn run_write<R: Send + 'static>(write: impl FnOnce() -> R + Send + 'static) -> R {
+pub(crate) async fn run_write<R: Send + 'static>(write: impl FnOnce() -> R + Send + 'static) -> R {
     let guard = CancellationGuard(Arc::new(Job(Mutex::new((Some(write), None)))));
     let job = guard.0.clone();
     // Tokio panics if it cannot start the thread.

@@ -9,17 +9,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use superblock_chain::{
     BlockReference, Consensus, Hash, Header, interlink::compute_content_hash, payload::compute_path_root,
 };
-use superblock_client_core::sync::VerifiedChain;
 use superblock_proof::{
     BlockLocation, InclusionProof, MAXIMUM_OPENED_BLOCKS, Opening, OpeningRequest, ProofHeader,
 };
 use superblock_wire::{Claim, Request, encode};
 
-use super::SearchScope;
-use crate::{
-    Confirmation, Payment,
-    client::search_results::{ProvenBlock, SearchResults},
+use super::{
+    payment::{Confirmation, Payment},
+    results::{ProvenBlock, SearchResults},
 };
+use crate::sync::VerifiedChain;
 
 /// What a search looks for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,8 +38,7 @@ struct Location {
 
 pub(super) struct Proofs<'a> {
     consensus: &'a Consensus,
-    verified: &'a VerifiedChain,
-    pub(super) scope: SearchScope,
+    pub(super) verified: &'a VerifiedChain,
     pub(super) search_results: SearchResults,
     pub(super) unproven: BTreeSet<Item>,
     /// What each peer still has to prove, by peer and height.
@@ -52,7 +50,6 @@ impl<'a> Proofs<'a> {
         Self {
             consensus,
             verified,
-            scope: SearchScope::Waves,
             search_results: SearchResults {
                 stable_height: verified.stable_tip().height,
                 stable_confirmation_count: consensus.suffix_length(),
@@ -61,6 +58,11 @@ impl<'a> Proofs<'a> {
             unproven: BTreeSet::new(),
             locations: BTreeMap::new(),
         }
+    }
+
+    /// Returns whether a peer has answered that it has no proof of `item`.
+    pub(super) fn has_denial(&self, item: &Item) -> bool {
+        matches!(item, Item::Payment(id) if self.search_results.denial_counts.contains_key(id))
     }
 
     /// Returns the first proof header at or above `height`.
@@ -87,7 +89,7 @@ impl<'a> Proofs<'a> {
         self.record_block(header.to_reference(), header.header.timestamp, header.to_reference())
     }
 
-    /// Counts one peer's answer about `id` for the tip of `claim`, and keeps the most confirmations.
+    /// Counts one peer's answer about `id` for the tip of `claim`. The first proof suffices.
     fn record_answer(&mut self, claim: &Claim, id: Hash, confirmation: Option<Confirmation>) {
         if confirmation.is_none() {
             let is_verified_tip = self.is_verified_tip(claim);
@@ -96,13 +98,8 @@ impl<'a> Proofs<'a> {
         }
         let payment = self.search_results.payments.entry(id).or_insert(Payment::new_unknown(id));
         payment.answered_peer_count += 1;
-        let Some(confirmation) = confirmation else { return };
-        if payment.confirmation.is_none_or(|best| confirmation.confirmation_count > best.confirmation_count) {
-            payment.confirmation = Some(confirmation);
-        }
-        let stable_height = self.consensus.get_stable_height(self.verified.tip().height);
-        if self.scope != SearchScope::AllPeers || confirmation.block.height <= stable_height {
-            self.unproven.remove(&Item::Payment(id));
+        if confirmation.is_some() && self.unproven.remove(&Item::Payment(id)) {
+            payment.confirmation = confirmation;
         }
     }
 
@@ -194,7 +191,7 @@ impl<'a> Proofs<'a> {
     }
 
     /// With `stable_height` 0, a response has the block's height and no history path.
-    pub(super) fn build_inclusions(&self, batch: &[Item]) -> Vec<Request> {
+    pub(super) fn build_inclusions(&self, batch: &BTreeSet<Item>) -> Vec<Request> {
         let build_request = |item: &Item| match *item {
             Item::Payment(id) if self.unproven.contains(item) => {
                 Some(Request::Inclusion { id, stable_height: 0 })
@@ -206,7 +203,7 @@ impl<'a> Proofs<'a> {
 
     /// Returns the openings of the unproven heights of `batch` and of the payments that `peer` has located,
     /// each with the anchors of its blocks.
-    pub(super) fn build_openings(&self, peer: usize, claim: &Claim, batch: &[Item]) -> Vec<Request> {
+    pub(super) fn build_openings(&self, peer: usize, claim: &Claim, batch: &BTreeSet<Item>) -> Vec<Request> {
         let mut heights = BTreeSet::new();
         heights.extend(batch.iter().filter_map(|item| match *item {
             Item::Height(height) if self.unproven.contains(item) && self.can_open(claim, height) => {
@@ -240,21 +237,10 @@ impl<'a> Proofs<'a> {
         claim.tip.compute_hash() == self.verified.tip().hash
     }
 
-    fn has_block(&self, id: &Hash) -> bool {
-        self.search_results.payments.get(id).is_some_and(|payment| payment.confirmation.is_some())
-    }
-
-    /// Returns false if further peers could only prove earlier blocks of repeated transactions.
-    pub(super) fn lacks_proof(&self) -> bool {
-        self.unproven.iter().any(|item| !matches!(item, Item::Payment(id) if self.has_block(id)))
-    }
-
     /// Returns the payments that no peer has in a block or in its pool.
     pub(super) fn list_unseen_ids(&self) -> Vec<Hash> {
         let select_id = |item: &Item| match item {
-            Item::Payment(id) if !self.has_block(id) && !self.search_results.pooled_ids.contains(id) => {
-                Some(*id)
-            }
+            Item::Payment(id) if !self.search_results.pooled_ids.contains(id) => Some(*id),
             _ => None,
         };
         self.unproven.iter().filter_map(select_id).collect()

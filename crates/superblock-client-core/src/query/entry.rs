@@ -1,0 +1,78 @@
+//! The admission of a call that has no sync. Under an overload, one hello is far cheaper for the nodes than a wait on
+//! each of the call's connections.
+
+use std::time::Duration;
+
+use super::{
+    exchanges::{Exchanges, SHORT_QUERY_TIMEOUT},
+    protocol::RoundRequests,
+};
+use crate::entries::{Admission, EntrySearch};
+
+/// What the call may do. Times are the driver's.
+pub(super) enum EntryState {
+    /// The handler may start. The given peers have missed their hellos.
+    Admitted(Vec<usize>),
+    /// With the due time of the earliest ticket, if there is one.
+    Pending(Option<Duration>),
+    Overloaded(Duration),
+}
+
+pub(super) struct EntryStep {
+    search: EntrySearch,
+    order: Vec<usize>,
+    /// Whether a due ticket has been presented on a connection. A node books a call only then, and can defer it again.
+    has_presented_ticket: bool,
+}
+
+impl EntryStep {
+    /// The handler contacts the peers in the same `order`, so that it can use the entry's connection.
+    pub(super) fn new(exchanges: &mut Exchanges, order: Vec<usize>) -> Self {
+        let list = exchanges.setup.candidates.clone().into();
+        let search = EntrySearch::new(&list, true, &mut exchanges.generator).with_order(&order);
+        Self { search, order, has_presented_ticket: false }
+    }
+
+    pub(super) fn advance(&mut self, exchanges: &mut Exchanges) -> EntryState {
+        if exchanges.has_busy_peer() {
+            return EntryState::Pending(None);
+        }
+        let (now, deadline) = (exchanges.get_clock().elapsed(), exchanges.setup.deadline);
+        let admission = self.search.seek_entry(&mut exchanges.requests, &mut exchanges.scheduler, deadline);
+        let RoundRequests { table, protocol } = &exchanges.requests;
+        let due_time = self.search.find_ticket(table, &protocol.timeouts).map(|(due_time, _)| due_time);
+        let has_presented_ticket = std::mem::take(&mut self.has_presented_ticket);
+        match admission {
+            Admission::Admitted(entry)
+                if table.get_machine(entry).queued_at.is_some() && !has_presented_ticket =>
+            {
+                self.has_presented_ticket = true;
+                exchanges.send_hello(entry, false);
+                EntryState::Pending(None)
+            }
+            Admission::Admitted(entry) => {
+                let has_missed_hello = |peer: &usize| {
+                    table.has_datagram_answer()
+                        && table
+                            .machines()
+                            .iter()
+                            .all(|(other, machine)| other.peer != *peer || machine.greeting.is_none())
+                };
+                let earlier_count = self.order.iter().position(|peer| *peer == entry.peer).unwrap_or(0);
+                EntryState::Admitted(
+                    self.order[..earlier_count].iter().copied().take_while(has_missed_hello).collect(),
+                )
+            }
+            Admission::Overloaded { due_time } => EntryState::Overloaded(due_time),
+            // Only connections tell which peers are dead, and whether the device has a network.
+            Admission::Pending
+                if due_time.is_none() && (now >= SHORT_QUERY_TIMEOUT || self.search.is_offline(table)) =>
+            {
+                self.search.cancel_hellos(&mut exchanges.requests);
+                EntryState::Admitted(Vec::new())
+            }
+            Admission::Pending | Admission::Queued { .. } => EntryState::Pending(due_time),
+            Admission::Exhausted => EntryState::Admitted(Vec::new()),
+        }
+    }
+}

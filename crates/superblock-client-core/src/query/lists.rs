@@ -1,0 +1,278 @@
+//! The download of a newer signed list.
+//!
+//! Before a list is stored, every peer that named a still higher version is asked, so that no peer can pass off a
+//! superseded one. No request here asks for a claim: the sources need not be drawn, and must not prevent a decision.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use superblock_wire::{PublicKey, Request, Response, SignedPeerList};
+
+use super::{
+    exchanges::{Answer, Exchanges, QUERY_TIMEOUT, SHORT_QUERY_TIMEOUT},
+    machine::{QueryHandler, QueryOutcome},
+};
+use crate::{
+    requests::Allowance,
+    state::{ListRequirement, ListRules, SignedList, State},
+    sync::{Endpoint, PeerReport, Transport},
+};
+
+/// So many peers are asked for each version that is named.
+const SOURCES_PER_VERSION: usize = 2;
+/// Bounds the bytes that false versions can cost.
+const MAXIMUM_SOURCES: usize = 4;
+
+/// A peer that may have a newer list, with the version that it named.
+pub type ListSource = (Endpoint, u64);
+
+/// Why a wallet looks for a newer list.
+pub enum ListTrigger<'a> {
+    /// An entry has named one before the draw. The given machines are asked for their versions, for the given time, as
+    /// the drawn peers would be.
+    Hello(ListSource, Vec<Endpoint>, Duration),
+    /// A majority of the monitors has one.
+    Attestations(&'a [ListSource]),
+    /// A sync with these peers has verified a tip.
+    VerifiedSync(&'a [PeerReport]),
+    /// A call with these peers has failed. They may never learn of a rollback or of an updated app's list, so the given
+    /// machines of the network file are asked too.
+    Failure(&'a [PeerReport], Vec<Endpoint>),
+}
+
+/// What the requests of the next or current step ask for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Hellos,
+    /// Those of the machines that have answered no hello.
+    Versions,
+    /// Any answer on a connection. More time does not help where TCP is blocked.
+    Reachability,
+    List,
+    HigherList,
+}
+
+/// Stores the newest list that the peers deliver.
+pub struct ListUpdate<'a> {
+    rules: ListRules<'a>,
+    state: &'a mut State,
+    /// By candidate.
+    keys: Vec<PublicKey>,
+    unix_time: u64,
+    requirement: ListRequirement,
+    /// Whether the wallet has no version, so that a list can be older than the shipped peers.
+    accepts_any_version: bool,
+    remembers_failures: bool,
+    /// The versions that the peers have named.
+    answers: Vec<ListSource>,
+    /// The machines of the step, until it starts, and their timeout.
+    next_machines: Vec<Endpoint>,
+    timeout: Duration,
+    step: Step,
+    sources: Vec<ListSource>,
+    /// By peer, the version that it still owes.
+    awaited_versions: BTreeMap<usize, u64>,
+    peers_with_roles: BTreeSet<usize>,
+    newest_list: Option<SignedList>,
+}
+
+impl<'a> ListUpdate<'a> {
+    /// Returns `None` if no signed list applies. `keys` are those of the candidates.
+    pub fn new(
+        rules: ListRules<'a>,
+        state: &'a mut State,
+        keys: Vec<PublicKey>,
+        unix_time: u64,
+        trigger: ListTrigger<'_>,
+    ) -> Option<Self> {
+        let requirement = rules.get_requirement(state)?;
+        let mut update = Self {
+            rules,
+            state,
+            keys,
+            unix_time,
+            requirement,
+            accepts_any_version: requirement.minimum_version == 1,
+            remembers_failures: false,
+            answers: Vec::new(),
+            next_machines: Vec::new(),
+            timeout: SHORT_QUERY_TIMEOUT,
+            step: Step::List,
+            sources: Vec::new(),
+            awaited_versions: BTreeMap::new(),
+            peers_with_roles: BTreeSet::new(),
+            newest_list: None,
+        };
+        if let ListTrigger::VerifiedSync(reports) | ListTrigger::Failure(reports, _) = trigger {
+            let answers = reports
+                .iter()
+                .filter(|report| report.tip.is_some())
+                .map(|report| (Endpoint { peer: report.peer, replica: report.replica }, report.list_version));
+            update.answers = answers.collect();
+        }
+        match trigger {
+            ListTrigger::Hello(entry, mut machines, timeout) if !update.has_failed(entry.0) => {
+                machines.retain(|machine| machine.peer != entry.0.peer);
+                (update.answers, update.step) = (vec![entry], Step::Hellos);
+                (update.next_machines, update.timeout) = (machines, timeout);
+            }
+            ListTrigger::Hello(..) => {}
+            ListTrigger::Attestations(sources) => update.add_sources(sources.to_vec()),
+            ListTrigger::VerifiedSync(_) => update.select_sources(),
+            ListTrigger::Failure(reports, shipped) => {
+                update.add_sources(update.answers.clone());
+                if 2 * update.answers.len() <= reports.len() || !update.sources.is_empty() {
+                    update.timeout = QUERY_TIMEOUT;
+                }
+                update.add_sources(shipped.into_iter().map(|machine| (machine, requirement.minimum_version)));
+            }
+        }
+        Some(update)
+    }
+
+    fn has_failed(&self, endpoint: Endpoint) -> bool {
+        self.state.peer_memory.has_list_failure(&self.keys[endpoint.peer], self.unix_time)
+    }
+
+    /// Lets the next step ask the new ones of `sources` that name a newer list.
+    fn add_sources(&mut self, sources: impl IntoIterator<Item = ListSource>) {
+        for source @ (endpoint, version) in sources {
+            if version >= self.requirement.minimum_version && !self.sources.contains(&source) {
+                self.sources.push(source);
+                self.next_machines.push(endpoint);
+                self.awaited_versions.insert(endpoint.peer, version);
+            }
+        }
+    }
+
+    /// Selects a few of the peers that name a newer list, in the order of the draw. Anyone can name
+    /// a version, so a peer that has failed to deliver one is not waited for again.
+    ///
+    /// A list that most peers name exists, so a failure is more likely the link's fault than its source's. Then one source
+    /// is retried periodically. After a first failure, or with no peer to spare, one download gets the whole link and more time.
+    fn select_sources(&mut self) {
+        let (memory, mut sources) = (&self.state.peer_memory, self.answers.clone());
+        sources.retain(|(_, version)| *version >= self.requirement.minimum_version);
+        let is_named_by_majority = 2 * sources.len() > self.answers.len();
+        let retried_source = (sources.iter().copied())
+            .min_by_key(|(endpoint, _)| memory.get_list_failure_time(&self.keys[endpoint.peer]))
+            .filter(|_| is_named_by_majority && memory.is_list_retry_due(self.unix_time));
+        let mut counts = BTreeMap::new();
+        sources.retain(|(endpoint, version)| {
+            !self.has_failed(*endpoint)
+                && *counts.entry(*version).and_modify(|count| *count += 1).or_insert(1) <= SOURCES_PER_VERSION
+        });
+        sources.truncate(MAXIMUM_SOURCES);
+        sources.extend(retried_source.filter(|_| sources.is_empty()));
+        let is_slow_download = is_named_by_majority
+            && (self.answers.len() <= SOURCES_PER_VERSION
+                || self.keys.iter().any(|key| memory.has_list_failure(key, self.unix_time)));
+        self.step = if is_slow_download { Step::Reachability } else { Step::List };
+        (self.remembers_failures, self.timeout) = (true, SHORT_QUERY_TIMEOUT);
+        self.add_sources(sources);
+    }
+
+    /// A list with a lower version than its peer named is ignored.
+    fn handle_list(&mut self, exchanges: &mut Exchanges, peer: usize, bytes: Vec<u8>) {
+        let signed = SignedPeerList::parse(&bytes).ok();
+        // Only a node of release 0.5 knows this request, and a list with roles shows that the peers are such nodes.
+        if signed.as_ref().is_some_and(SignedPeerList::lacks_roles) && self.peers_with_roles.insert(peer) {
+            return exchanges.start_requests(peer, vec![Request::PeerListWithRoles]);
+        }
+        if let Some(named_version) = self.awaited_versions.remove(&peer)
+            && let Some(signed) = signed
+            && let version = signed.version()
+            && version >= self.requirement.minimum_version.max(named_version)
+            && let Ok(requirement) = self.rules.check_list(&signed, &self.requirement)
+        {
+            (self.requirement, self.newest_list) = (requirement, Some(SignedList { version, bytes }));
+            self.awaited_versions.retain(|_, awaited_version| *awaited_version > version);
+        }
+        if self.awaited_versions.is_empty() {
+            exchanges.close_all();
+        }
+    }
+
+    /// Stores the results of an update that has ended with `outcome`. Returns whether there is a new list.
+    pub fn finish(self, outcome: &QueryOutcome) -> bool {
+        if self.remembers_failures && self.next_machines.is_empty() && !outcome.has_unasked_peer {
+            let failed =
+                self.sources.iter().filter(|(_, version)| *version >= self.requirement.minimum_version);
+            for (endpoint, _) in failed {
+                self.state.peer_memory.record_list_failure(self.keys[endpoint.peer], self.unix_time);
+            }
+        }
+        let Some(list) = self.newest_list else { return false };
+        let newer_count = self.answers.iter().filter(|(_, version)| *version > list.version).count();
+        let is_superseded = (newer_count > 0 && outcome.has_unasked_peer)
+            || (self.accepts_any_version && 2 * newer_count > self.answers.len());
+        if !is_superseded {
+            self.state.peer_list = Some(list);
+        }
+        !is_superseded
+    }
+}
+
+impl QueryHandler for ListUpdate<'_> {
+    const TIMEOUT: Duration = SHORT_QUERY_TIMEOUT;
+    const ALLOWANCE: Allowance = Allowance::PeerList;
+
+    fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { peer, response, .. }: Answer) {
+        match (self.step, response) {
+            (Step::Versions, Response::Details { details, .. }) => {
+                self.answers.push((Endpoint { peer, replica: 0 }, details.list_version));
+                exchanges.close(peer);
+            }
+            (Step::Versions, _) => exchanges.close(peer),
+            (Step::Reachability, _) => {
+                exchanges.close_all();
+                let source = self.sources.drain(..).find(|(endpoint, _)| endpoint.peer == peer);
+                self.awaited_versions.clear();
+                (self.step, self.timeout) = (Step::List, QUERY_TIMEOUT);
+                self.add_sources(source);
+            }
+            (_, Response::PeerList(Some(bytes))) => self.handle_list(exchanges, peer, bytes),
+            _ => self.handle_list(exchanges, peer, Vec::new()),
+        }
+    }
+
+    fn advance(&mut self, exchanges: &mut Exchanges) {
+        if self.step == Step::Hellos {
+            self.step = Step::Versions;
+            if exchanges.setup.transport == Transport::Datagrams {
+                self.next_machines.iter().for_each(|machine| exchanges.send_hello(*machine, true));
+            }
+        }
+        if self.step == Step::Versions && !self.next_machines.is_empty() {
+            if exchanges.has_busy_peer() {
+                return;
+            }
+            self.next_machines.retain(|&machine| {
+                let version = exchanges.get_list_version(machine);
+                self.answers.extend(version.map(|version| (machine, version)));
+                version.is_none()
+            });
+        }
+        if self.next_machines.is_empty() && !exchanges.has_busy_peer() {
+            if self.step == Step::Versions {
+                self.answers.sort();
+                self.select_sources();
+            } else if self.step == Step::List && self.newest_list.is_some() {
+                self.step = Step::HigherList;
+                self.awaited_versions.clear();
+                self.add_sources(self.answers.clone());
+            }
+        }
+        exchanges.set_timeout(self.timeout);
+        for endpoint in self.next_machines.drain(..) {
+            let request = match self.step {
+                Step::Versions | Step::Reachability => Request::Details,
+                _ if self.requirement.needs_roles => Request::PeerListWithRoles,
+                _ => Request::NamedPeerList,
+            };
+            exchanges.open_without_claim(endpoint, request);
+        }
+    }
+}

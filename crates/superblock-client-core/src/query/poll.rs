@@ -1,0 +1,106 @@
+//! One peer's claim, as a hint that the chain has grown.
+
+use std::time::Duration;
+
+use superblock_chain::{Consensus, Work};
+use superblock_verifier::StandingClaim;
+use superblock_wire::PeerAddress;
+
+use super::{
+    exchanges::{Answer, Exchanges, SHORT_QUERY_TIMEOUT},
+    machine::QueryHandler,
+    protocol::PolledClaim,
+};
+use crate::{requests::Allowance, sync::Endpoint};
+
+/// The answer to a poll.
+pub struct Announcement {
+    /// The polled peer.
+    pub peer: PeerAddress,
+    /// Nothing proves it.
+    pub work: Work,
+    /// Whether the peer says that it is loaded.
+    pub is_busy: bool,
+    /// `None` unless it is authentic and has a valid header.
+    pub(crate) claim: Option<StandingClaim>,
+}
+
+/// Asks the only candidate for its claim.
+#[derive(Default)]
+pub struct Poll {
+    is_started: bool,
+    answer: Option<PolledClaim>,
+}
+
+impl Poll {
+    /// Returns the answer of `peer`, also one from before a suspension.
+    pub fn finish(self, consensus: &Consensus, peer: &PeerAddress) -> Option<Announcement> {
+        let PolledClaim { claim, signature, known_tips, is_busy } = self.answer?;
+        let authentic = match signature {
+            None => Some((claim, None)),
+            Some((signed, nonce)) => (peer.signing_key)
+                .and_then(|key| signed.verify(&consensus.genesis().hash, &peer.key, &key, &nonce))
+                .map(|(claim, details)| (claim, Some(details))),
+        };
+        Some(Announcement {
+            peer: peer.clone(),
+            work: claim.tip.header.work,
+            is_busy,
+            claim: authentic.and_then(|(claim, details)| {
+                let standing = StandingClaim::new(consensus, peer.key, &claim, details.as_ref())?;
+                Some(if claim.is_ready { standing } else { standing.with_known_tips(&known_tips) })
+            }),
+        })
+    }
+}
+
+impl QueryHandler for Poll {
+    const TIMEOUT: Duration = SHORT_QUERY_TIMEOUT;
+    const ALLOWANCE: Allowance = Allowance::Poll;
+
+    fn handle_answer(&mut self, _: &mut Exchanges, _: Answer) {}
+
+    fn advance(&mut self, exchanges: &mut Exchanges) {
+        if !std::mem::replace(&mut self.is_started, true) {
+            exchanges.open_poll(Endpoint { peer: 0, replica: 0 });
+        }
+        self.handle_suspension(exchanges);
+    }
+
+    fn handle_suspension(&mut self, exchanges: &Exchanges) {
+        self.answer = exchanges.get_polled_claim();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_wire::PublicKey;
+
+    use super::*;
+    use crate::{
+        query::{QueryMachine, QuerySetup},
+        sync::{Action, Candidate, Input, StateMachine},
+    };
+
+    #[test]
+    fn unanswered_poll_sends_one_datagram_to_each_address_of_a_name() {
+        let candidate =
+            Candidate { key: PublicKey([0; 32]), signing_key: None, replica_count: 1, is_remembered: false };
+        let setup = QuerySetup {
+            candidates: vec![candidate],
+            deadline: SHORT_QUERY_TIMEOUT,
+            ..QuerySetup::default()
+        };
+        let mut poll = Poll::default();
+        let mut machine = QueryMachine::new(setup, &mut poll, None, &drop);
+        machine.handle_input(Duration::ZERO, Input::ReplicaCount { peer: 0, count: 2 });
+        while machine.poll_outcome().is_none() {
+            machine.handle_input(machine.poll_timeout(), Input::Timeout);
+        }
+        let replicas = std::iter::from_fn(|| machine.poll_action()).map(|action| match action {
+            Action::SendDatagram { endpoint, .. } => endpoint.replica,
+            action => panic!("unexpected {action:?}"),
+        });
+        assert_eq!(replicas.collect::<Vec<_>>(), [0, 1]);
+    }
+}

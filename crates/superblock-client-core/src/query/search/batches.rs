@@ -1,0 +1,163 @@
+//! Which peer is asked for which proof.
+//!
+//! An item goes to one peer, and to further ones only as those deny it, fail or are late. So the bytes grow
+//! linearly with the number of items, and a peer learns only the ids that it is needed for.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use superblock_wire::{Claim, Request, message::MAXIMUM_PENDING_IDS};
+
+use super::proofs::{Item, Proofs};
+use crate::{
+    query::exchanges::{ExchangeState, Exchanges},
+    sync::Endpoint,
+};
+
+/// The items of one batch. Its requests fit a node's limit per connection.
+const BATCH_LENGTH: usize = 256;
+
+/// What a peer gets when it has answered all earlier requests.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum NextRound {
+    Batch,
+    Locations,
+    Openings,
+    /// It has been asked about every unproven item.
+    None,
+}
+
+struct SearchPeer {
+    endpoint: Endpoint,
+    is_contacted: bool,
+    batch: BTreeSet<Item>,
+    next_round: NextRound,
+    /// Whether it has a batch and is not late, so that no other peer needs to get those items.
+    is_timely: bool,
+}
+
+/// The assignment of the unproven items to the peers of one search.
+#[derive(Default)]
+pub(super) struct Batches {
+    peers: Vec<SearchPeer>,
+    /// For each item, the positions in `peers` of those that have been given it.
+    asked_positions: BTreeMap<Item, Vec<usize>>,
+    /// Whether a batch has ended or become late since the last assignment.
+    needs_assignment: bool,
+    /// Whether the peers are expected to deny, so that their handshakes do not wait for each other.
+    pub(super) connects_at_once: bool,
+    /// The peers that answered about every unproven item, for the verified tip.
+    pub(super) supporter_count: usize,
+}
+
+impl Batches {
+    pub(super) fn add_peers(&mut self, endpoints: impl IntoIterator<Item = Endpoint>) {
+        self.peers.extend(endpoints.into_iter().map(|endpoint| SearchPeer {
+            endpoint,
+            is_contacted: false,
+            batch: BTreeSet::new(),
+            next_round: NextRound::Batch,
+            is_timely: false,
+        }));
+        self.needs_assignment = true;
+    }
+
+    pub(super) fn count_peers(&self) -> usize {
+        self.peers.len()
+    }
+
+    fn list_asked_positions(&self, item: &Item) -> &[usize] {
+        self.asked_positions.get(item).map_or(&[], Vec::as_slice)
+    }
+
+    /// Each failure admits one more peer at a time. A denial admits several if so few items remain that repeats are cheap.
+    fn needs_another_peer(&self, proofs: &Proofs<'_>, item: &Item) -> bool {
+        let asked = self.list_asked_positions(item).iter().map(|position| &self.peers[*position]);
+        let timely_count = asked.clone().filter(|peer| peer.is_timely && peer.batch.contains(item)).count();
+        let growth = if proofs.has_denial(item) { (BATCH_LENGTH / proofs.unproven.len()).max(1) } else { 1 };
+        timely_count <= (asked.len() - timely_count) * growth
+    }
+
+    fn assign_batch(&mut self, proofs: &Proofs<'_>, exchanges: &mut Exchanges, position: usize) {
+        let items = proofs.unproven.iter().filter(|item| {
+            !self.list_asked_positions(item).contains(&position) && self.needs_another_peer(proofs, item)
+        });
+        let batch: BTreeSet<_> = items.take(BATCH_LENGTH).copied().collect();
+        let peer = &mut self.peers[position];
+        if (!batch.is_empty() || self.connects_at_once) && !mem::replace(&mut peer.is_contacted, true) {
+            exchanges.open(peer.endpoint, Some(proofs.verified.tip().hash), None);
+        }
+        if !batch.is_empty() {
+            batch.iter().for_each(|item| self.asked_positions.entry(*item).or_default().push(position));
+            (peer.batch, peer.next_round, peer.is_timely) = (batch, NextRound::Locations, true);
+        }
+    }
+
+    /// Returns the next requests to an idle peer. Without any, it waits for a batch.
+    fn build_round(&mut self, proofs: &Proofs<'_>, position: usize, claim: &Claim) -> Vec<Request> {
+        let peer = &mut self.peers[position];
+        let mut requests = Vec::new();
+        if peer.next_round == NextRound::Locations {
+            (requests, peer.next_round) = (proofs.build_inclusions(&peer.batch), NextRound::Openings);
+        }
+        if requests.is_empty() && peer.next_round == NextRound::Openings {
+            requests = proofs.build_openings(peer.endpoint.peer, claim, &peer.batch);
+            peer.next_round = NextRound::Batch;
+        }
+        if !requests.is_empty() || peer.next_round == NextRound::None {
+            return requests;
+        }
+        self.needs_assignment |= !mem::take(&mut peer.batch).is_empty();
+        if proofs.unproven.iter().all(|item| self.list_asked_positions(item).contains(&position)) {
+            self.peers[position].next_round = NextRound::None;
+            self.supporter_count += usize::from(proofs.is_verified_tip(claim));
+            let ids = proofs.list_unseen_ids();
+            requests
+                .extend(ids.chunks(MAXIMUM_PENDING_IDS).map(|ids| Request::Pending { ids: ids.to_vec() }));
+        }
+        requests
+    }
+
+    fn advance_peer(&mut self, proofs: &Proofs<'_>, exchanges: &mut Exchanges, position: usize) {
+        let SearchPeer { endpoint: Endpoint { peer: index, .. }, is_contacted: true, .. } =
+            self.peers[position]
+        else {
+            return;
+        };
+        if let ExchangeState::Idle(Some(claim)) = exchanges.get_state(index) {
+            let requests = self.build_round(proofs, position, &claim);
+            if !requests.is_empty() {
+                exchanges.start_requests(index, requests);
+            } else if self.peers[position].next_round == NextRound::None {
+                exchanges.close(index);
+            }
+        }
+        let peer = &mut self.peers[position];
+        let has_ended = !matches!(exchanges.get_state(index), ExchangeState::Busy | ExchangeState::Idle(_));
+        if has_ended {
+            peer.next_round = NextRound::None;
+        }
+        if has_ended || exchanges.is_late(index) {
+            self.needs_assignment |= mem::take(&mut peer.is_timely);
+        }
+    }
+
+    /// Starts the rounds that the answers so far call for.
+    pub(super) fn advance(&mut self, proofs: &Proofs<'_>, exchanges: &mut Exchanges) {
+        loop {
+            (0..self.peers.len()).for_each(|position| self.advance_peer(proofs, exchanges, position));
+            if exchanges.is_queued() || !mem::take(&mut self.needs_assignment) {
+                return;
+            }
+            for position in 0..self.peers.len() {
+                if self.peers[position].next_round == NextRound::Batch
+                    && self.peers[position].batch.is_empty()
+                {
+                    self.assign_batch(proofs, exchanges, position);
+                }
+            }
+        }
+    }
+}

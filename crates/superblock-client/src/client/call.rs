@@ -1,0 +1,165 @@
+//! The calls that sync, and their restarts.
+
+use std::time::Duration;
+
+use superblock_chain::Hash;
+use superblock_client_core::{
+    TrafficBudget,
+    call::CallEvidence,
+    query::{SearchRequest, SearchResults, SearchScope},
+};
+
+use super::{
+    attempt::{Attempt, Call},
+    context::Client,
+    queries::run_interruptible,
+    sync_run::CallContext,
+};
+use crate::{
+    BlockCheck, BlockId, BlocksReport, ClientError, PaymentReport, PaymentsReport, SyncReport,
+    UndecidedReason,
+};
+
+/// A call starts again after a suspension at most this many times.
+pub(super) const MAXIMUM_SUSPENSION_RESTARTS: usize = 2;
+/// A call syncs again with a newer list at most this many times.
+const MAXIMUM_LIST_RESTARTS: usize = 3;
+/// A call repeats its queries at most this many times, because their claims have ruled out its tip.
+const MAXIMUM_CLAIM_RESTARTS: usize = 3;
+
+impl Client {
+    /// Asks random peers for their tips and verifies the one with the most work. After `timeout`
+    /// the result is "cannot decide". A suspension restarts the sync. Like every call that syncs but `check_blocks`, it then
+    /// checks the stored sends, and resends those that are due.
+    pub async fn sync(&self, timeout: Duration) -> Result<SyncReport, ClientError> {
+        Ok(self.run_call(Call::default(), timeout).await?.0)
+    }
+
+    /// Like [`Self::confirm_many`], for one transaction.
+    pub async fn confirm(
+        &self,
+        transaction_id: Hash,
+        timeout: Duration,
+    ) -> Result<PaymentReport, ClientError> {
+        let PaymentsReport { payments, sync } = self.confirm_many(&[transaction_id], timeout).await?;
+        Ok(PaymentReport::new(payments[0], sync))
+    }
+
+    /// Syncs once, then asks one peer for the proof of each transaction in `transaction_ids`, and further
+    /// peers only for those that remain unproven. A peer learns the ids that it is asked for.
+    pub async fn confirm_many(
+        &self,
+        transaction_ids: &[Hash],
+        timeout: Duration,
+    ) -> Result<PaymentsReport, ClientError> {
+        let payments: Vec<_> = transaction_ids.iter().map(|id| (*id, None)).collect();
+        let search =
+            SearchRequest { payments: &payments, scope: SearchScope::AllPeers, ..SearchRequest::default() };
+        let (sync, search_results) = self.run_call(Call { search, ..Call::default() }, timeout).await?;
+        Ok(PaymentsReport {
+            payments: transaction_ids.iter().map(|id| search_results.get_payment(*id)).collect(),
+            sync,
+        })
+    }
+
+    /// Syncs, then proves for each of `blocks` whether the verified chain contains it. Peers learn only the
+    /// heights of those that are not among the proof's headers. It neither looks for the stored sends nor resends
+    /// them.
+    pub async fn check_blocks(
+        &self,
+        blocks: &[BlockId],
+        timeout: Duration,
+    ) -> Result<BlocksReport, ClientError> {
+        let search = SearchRequest { blocks, ..SearchRequest::default() };
+        let (sync, search_results) =
+            self.run_call(Call { search, hides_sends: true, ..Call::default() }, timeout).await?;
+        let check_block = |&block| BlockCheck {
+            block,
+            status: search_results.get_block_status(block),
+            confirmation_count: search_results
+                .find_block(block)
+                .map(|proven| proven.confirmation.confirmation_count),
+        };
+        Ok(BlocksReport { blocks: blocks.iter().map(check_block).collect(), sync })
+    }
+
+    pub(super) async fn run_call(
+        &self,
+        call: Call<'_>,
+        timeout: Duration,
+    ) -> Result<(SyncReport, SearchResults), ClientError> {
+        let start = self.get_time();
+        let mut deadline = start.saturating_add(timeout);
+        let Some(mut state_cache) = self.lock_state_cache(timeout).await else {
+            let report =
+                SyncReport { elapsed: timeout, ..SyncReport::new_undecided(UndecidedReason::Deadline) };
+            return Ok((report, SearchResults::default()));
+        };
+        state_cache.known_sends.remove_sends(&std::mem::take(&mut self.lock_own_notices().send_ids));
+        let (mut restart_count, mut list_restart_count, mut claim_restart_count, mut byte_count) =
+            (0, 0, 0, 0);
+        let mut context = CallContext {
+            evidence: CallEvidence::new(call.announcement),
+            budget: TrafficBudget::new(self.tickets.clone()),
+            ..CallContext::default()
+        };
+        let (mut next_continuation, mut earlier_refusal, mut queued_duration) = (None, None, Duration::ZERO);
+        loop {
+            let run_attempt = async |interruption| {
+                self.run_attempt(
+                    &mut state_cache,
+                    &mut context,
+                    call,
+                    deadline,
+                    next_continuation.take(),
+                    interruption,
+                )
+                .await
+            };
+            let Attempt { mut report, search_results, proof, has_new_list, has_network_change, continuation } =
+                run_interruptible(self.network_change.notified(), run_attempt).await?;
+            byte_count += report.byte_count;
+            queued_duration += report.queued_duration;
+            if has_network_change {
+                continue;
+            }
+            if report.result == Err(UndecidedReason::Suspended) && restart_count < MAXIMUM_SUSPENSION_RESTARTS
+            {
+                restart_count += 1;
+                deadline = self.renew_deadline(deadline, timeout);
+                if self.get_time() < deadline {
+                    continue;
+                }
+                report.result = Err(UndecidedReason::Deadline);
+            }
+            // A sync with a new list may have too little time to name the stallers again.
+            if report.result == Err(UndecidedReason::Deadline)
+                && report.stalled_peers.is_empty()
+                && let Some(refusal) = earlier_refusal.take()
+            {
+                (report.result, report.stalled_peers) = refusal;
+            }
+            // An attempt with no time would replace the refusal and its `stalled_peers`.
+            let can_restart = list_restart_count < MAXIMUM_LIST_RESTARTS && self.get_time() < deadline;
+            if report.result.is_err() && (has_new_list || context.evidence.lacks_draw()) && can_restart {
+                list_restart_count += 1;
+                earlier_refusal =
+                    (!report.stalled_peers.is_empty()).then_some((report.result, report.stalled_peers));
+                continue;
+            }
+            if continuation.is_some() && claim_restart_count < MAXIMUM_CLAIM_RESTARTS {
+                next_continuation = continuation;
+                claim_restart_count += 1;
+                continue;
+            }
+            // Nothing is awaited from here on, so a cancelled call consumes no notice.
+            self.take_notices(&mut report, proof.as_ref(), deadline);
+            state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
+            self.stage_update(|ledger| state_cache.known_sends.record_report(ledger, &report.sends));
+            report.state_recovery = report.state_recovery.or(state_cache.state_recovery.take());
+            (report.byte_count, report.queued_duration) = (byte_count, queued_duration);
+            report.elapsed = self.get_time().saturating_sub(start);
+            return Ok((report, search_results));
+        }
+    }
+}
