@@ -193,6 +193,9 @@ impl fmt::Display for Report {
         for (reason, count) in &self.syncs.misses {
             writeln!(formatter, "{count} attempts were undecided: {reason}")?;
         }
+        if let SyncSummary { p99_queued_ms: queued_ms @ 1.., .. } = self.syncs {
+            writeln!(formatter, "The p99 of the wait for admission was {queued_ms} ms.")?;
+        }
         let MarkSummary { honest_down_mark_count, hostile_down_mark_count, hostile_faulty_mark_count } =
             self.nodes.marks;
         if self.syncs.attested_count > 0 {

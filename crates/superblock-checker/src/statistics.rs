@@ -33,6 +33,10 @@ pub struct SyncSummary {
     pub p99_ms: f64,
     /// The 99.9th percentile of that time.
     pub p999_ms: f64,
+    /// The 99th percentile of the time for which an attempt waited for admission.
+    pub p99_queued_ms: u64,
+    /// The longest attempt that was refused with `overloaded`.
+    pub max_overloaded_ms: f64,
     /// The 99th percentile of the load generator's delay in starting a sync.
     pub p99_lag_ms: f64,
     /// The longest such delay.
@@ -72,6 +76,7 @@ pub(super) struct SyncStatistics {
     summary: SyncSummary,
     latencies_us: Histogram<u64>,
     lags_us: Histogram<u64>,
+    queued_times_ms: Histogram<u64>,
     first_time_us: u64,
     last_time_us: u64,
 }
@@ -84,6 +89,7 @@ impl Default for SyncStatistics {
             summary: SyncSummary::default(),
             latencies_us: create_histogram(),
             lags_us: create_histogram(),
+            queued_times_ms: create_histogram(),
             first_time_us: u64::MAX,
             last_time_us: 0,
         }
@@ -105,8 +111,13 @@ impl SyncStatistics {
                 summary.undecided_count += u64::from(!sync.is_retried);
                 summary.other_refusal_count += u64::from(!sync.is_retried && reason != "silent_higher_claim");
                 latency_us = latency_us.max(sync.timeout_us);
+                if reason == "overloaded" {
+                    let duration_ms = sync.end_us.saturating_sub(sync.start_us) as f64 / 1e3;
+                    summary.max_overloaded_ms = summary.max_overloaded_ms.max(duration_ms);
+                }
             }
         }
+        self.queued_times_ms.saturating_record(sync.queued_ms);
         if sync.attempt == 0 {
             self.lags_us.saturating_record(sync.start_us.saturating_sub(sync.scheduled_us));
         }
@@ -148,6 +159,7 @@ impl SyncStatistics {
             p50_ms: get_latency_ms(0.5),
             p99_ms: get_latency_ms(0.99),
             p999_ms: get_latency_ms(0.999),
+            p99_queued_ms: self.queued_times_ms.value_at_quantile(0.99),
             p99_lag_ms: self.lags_us.value_at_quantile(0.99) as f64 / 1e3,
             max_lag_ms: self.lags_us.max() as f64 / 1e3,
             mean_header_count: mean_header_count / sync_count.max(1) as f64,

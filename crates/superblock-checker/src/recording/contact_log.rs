@@ -67,7 +67,12 @@ impl ContactLog {
         contact
     }
 
-    /// Records a datagram that the client sends, even if the link then loses it.
+    /// Returns whether anything has been recorded about `peer`.
+    pub fn has_contact(&self, peer: usize) -> bool {
+        self.0.contains_key(&peer)
+    }
+
+    /// Records a request for a claim that the client sends, even if the link then loses it.
     pub fn record_request(&mut self, peer: usize, time_us: u64) {
         self.advance_contact(peer, time_us);
     }

@@ -81,13 +81,19 @@ pub struct SyncRecord {
     pub reference_difficulty: Option<f64>,
     /// The verified tip or the refusal.
     pub result: SyncResult,
+    /// The time for which the client reported waiting for admission. No check reads it.
+    #[serde(default)]
+    pub queued_ms: u64,
+    /// The delay that a refusal advised.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
     /// The headers downloaded from all peers.
     pub header_count: u64,
     /// The bytes sent and received.
     pub byte_count: u64,
     /// The peers that the client reported.
     pub peers: Vec<PeerRecord>,
-    /// The peers to which the link carried a request, other than a hello or one for attestations. A history of version 0.2 has none.
+    /// The peers that the link's traffic asked for a claim, directly or through a relay. A history of version 0.2 has none.
     #[serde(default)]
     pub contacts: Vec<ContactRecord>,
     /// Each authentic attestation that reached the client: the index in [`LoadRecord::monitors`], and the [`ReplyRecord`] of its claim.

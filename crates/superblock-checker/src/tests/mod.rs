@@ -83,6 +83,8 @@ impl Run {
             stored_tip: Some(old.tip()),
             reference_difficulty: Some(1.0),
             result: adopt_tip(&new),
+            queued_ms: 0,
+            retry_after_ms: None,
             header_count: 150,
             byte_count: 8000,
             peers: vec![
@@ -335,6 +337,17 @@ fn refusal_counts_as_its_timeout() {
     run.sync.result = SyncResult::Undecided { reason: "close_race".to_owned() };
     let syncs = run.check().unwrap().syncs;
     assert_eq!((syncs.undecided_count, syncs.misses["close_race"], syncs.p50_ms.round()), (1, 1, 5.0));
+}
+
+#[test]
+fn overloaded_refusal_is_a_miss_and_its_duration_is_reported() {
+    let mut run = Run::new();
+    run.sync.queued_ms = 7;
+    let syncs = run.check().unwrap().syncs;
+    assert_eq!((syncs.p99_queued_ms, syncs.max_overloaded_ms), (7, 0.0));
+    run.sync.result = SyncResult::Undecided { reason: "overloaded".to_owned() };
+    let syncs = run.check().unwrap().syncs;
+    assert_eq!((syncs.other_refusal_count, syncs.p50_ms.round(), syncs.max_overloaded_ms), (1, 5.0, 0.1));
 }
 
 #[test]

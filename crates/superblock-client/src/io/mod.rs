@@ -29,7 +29,7 @@ pub use dial::dial_tcp;
 use futures_util::FutureExt;
 use superblock_chain::Consensus;
 use superblock_client_core::{
-    TrafficBudget,
+    Tickets, TrafficBudget,
     sync::{
         Action, Candidate, CandidateList, ConnectionFailure, ConnectionId, Endpoint, Input,
         SUSPENSION_THRESHOLD, StateMachine, StoredChain, SyncMachine, SyncOptions, SyncOutcome,
@@ -121,6 +121,11 @@ impl Session {
             interruption: None,
             has_been_suspended: false,
         }
+    }
+
+    /// Lets a new session use the `tickets` of earlier ones with the same clock, and add its own.
+    pub fn with_tickets(self, tickets: Tickets) -> Self {
+        Self { budget: TrafficBudget::new(tickets), ..self }
     }
 
     /// Adds the monitors and entries of the list to a new session.

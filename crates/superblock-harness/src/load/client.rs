@@ -8,7 +8,10 @@ use superblock_checker::recording::{
     PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros,
 };
 use superblock_client::{DatagramSocket, Environment, PeerOutcome, io::Session};
-use superblock_client_core::sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport};
+use superblock_client_core::{
+    Tickets,
+    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport},
+};
 use superblock_testkit::link::{Link, LinkProfile};
 use superblock_wire::{NetworkFile, PeerAddress, Roles};
 
@@ -51,6 +54,13 @@ pub(super) struct GroupContext {
     pub confirmations: Confirmations,
 }
 
+/// What one client keeps between its attempts.
+struct Phone {
+    environment: Environment,
+    options: SyncOptions,
+    tickets: Tickets,
+}
+
 impl GroupContext {
     /// Runs and records the attempts of one client that was due at `scheduled_us`.
     pub(super) async fn run_client(&self, scheduled_us: u64, seed: u64) {
@@ -68,21 +78,24 @@ impl GroupContext {
         }
         let is_fresh = random.random_bool(self.settings.fresh_share);
         let mut stored = if is_fresh { None } else { self.stored_chains.draw_chain(&mut random) };
-        let (link, mut options) = self.draw_client_settings(stored.is_some(), &mut random);
-        let environment = self.create_environment(link, random.random());
+        let (link, options) = self.draw_client_settings(stored.is_some(), &mut random);
+        let phone = Phone {
+            environment: self.create_environment(link, random.random()),
+            options,
+            tickets: Tickets::default(),
+        };
         for attempt in 0..=self.settings.retry_count {
             let is_last = attempt == self.settings.retry_count;
             let stored = if is_last { stored.take() } else { stored.clone() };
-            let (mut record, retry_after, suggests_overload) = self
-                .run_attempt(scheduled_us, stored, (environment.clone(), options.clone()), &mut random)
-                .await;
+            // The box is freed before the delay.
+            let (mut record, retry_after) =
+                Box::pin(self.run_attempt(scheduled_us, stored, &phone, &mut random)).await;
             let delay =
                 if self.settings.obeys_retry_after { retry_after } else { Some(self.settings.retry_delay) };
             let delay = delay.filter(|_| !is_last && matches!(record.result, SyncResult::Undecided { .. }));
             (record.attempt, record.is_retried) = (attempt, delay.is_some());
             self.load.recorder.write_record(&Record::Sync(record));
             let Some(delay) = delay else { return };
-            options.follows_overload = suggests_overload;
             tokio::time::sleep(delay).await;
         }
     }
@@ -139,6 +152,8 @@ impl GroupContext {
             stored_tip: None,
             reference_difficulty: None,
             result: SyncResult::Undecided { reason: CLIENT_LIMIT_REASON.to_owned() },
+            queued_ms: 0,
+            retry_after_ms: None,
             header_count: 0,
             byte_count: 0,
             peers: Vec::new(),
@@ -147,14 +162,14 @@ impl GroupContext {
         }
     }
 
-    /// Returns the record, and the `retry_after` and `suggests_overload` of a refusal.
+    /// Returns the record, and the `retry_after` of a refusal.
     async fn run_attempt(
         &self,
         scheduled_us: u64,
         stored: Option<StoredChain>,
-        (environment, options): (Environment, SyncOptions),
+        phone: &Phone,
         random: &mut Pcg64Mcg,
-    ) -> (SyncRecord, Option<Duration>, bool) {
+    ) -> (SyncRecord, Option<Duration>) {
         let LoadContext { network, address_book, observer, .. } = &*self.load;
         let mut record = self.create_skipped_record(scheduled_us);
         record.stored_tip = stored.as_ref().map(|stored| {
@@ -173,15 +188,18 @@ impl GroupContext {
             addresses[start..].shuffle(random);
         }
         let traffic = Arc::new(SyncTraffic::new(address_book.clone(), observer.clone()));
-        let environment = observe_environment(environment, &traffic);
-        let mut session =
-            Session::new(&network.consensus, &addresses, environment).with_roles(&self.get_roles());
-        let machine = session.create_sync(options, session.build_candidate_list(), stored);
+        let environment = observe_environment(phone.environment.clone(), &traffic);
+        let mut session = Session::new(&network.consensus, &addresses, environment)
+            .with_roles(&self.get_roles())
+            .with_tickets(phone.tickets.clone());
+        let machine = session.create_sync(phone.options.clone(), session.build_candidate_list(), stored);
         let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
         record.end_us = get_unix_micros();
         record.contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(record.end_us);
         record.attestations = std::mem::take(&mut *traffic.attestations.lock());
         (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
+        record.queued_ms = outcome.queued_duration.as_millis() as u64;
+        record.retry_after_ms = outcome.retry_after.map(|delay| delay.as_millis() as u64);
         let replies = std::mem::take(&mut *traffic.replies.lock()).finish_replies(observer);
         record.peers = build_peer_records(outcome.peers, &indexes, &replies);
         record.result = match outcome.result {
@@ -199,7 +217,7 @@ impl GroupContext {
             }
             Err(reason) => SyncResult::Undecided { reason: reason.get_code().to_owned() },
         };
-        (record, outcome.retry_after, outcome.suggests_overload)
+        (record, outcome.retry_after)
     }
 
     /// Returns an environment whose traffic shares one new link, unless nothing is shaped.

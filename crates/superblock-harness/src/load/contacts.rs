@@ -171,11 +171,24 @@ impl ObservedSocket {
             .requests
             .iter()
             .rfind(|sent| sent.request.get_tag() == tag && sent.peer.to_socket_address() == Some(source))?;
-        if let (DatagramRequest::Attest { request, .. }, DatagramReply::Data { chunk, .. }) =
-            (request, &reply)
+        if let (
+            DatagramRequest::Attest { request: relay_request, .. }
+            | DatagramRequest::Relay { request: relay_request, .. },
+            DatagramReply::Data { chunk, .. },
+        ) = (request, &reply)
         {
-            let bytes = add_relay_chunk(&mut self.relay_chunks, request.nonce, chunk.clone())?;
-            self.traffic.add_attestations(request, &decode(&bytes).ok()?);
+            let bytes = add_relay_chunk(&mut self.relay_chunks, relay_request.nonce, chunk.clone())?;
+            if matches!(request, DatagramRequest::Attest { .. }) {
+                self.traffic.add_attestations(relay_request, &decode(&bytes).ok()?);
+            } else {
+                let request_us = self.find_request_time(&relay_request.nonce)?;
+                self.traffic.add_relayed_claims(
+                    relay_request,
+                    &decode(&bytes).ok()?,
+                    request_us,
+                    get_unix_micros(),
+                );
+            }
             return Some(());
         }
         let index = self.traffic.address_book.find_index(&shorten_key(&peer.key))?;
@@ -200,17 +213,6 @@ impl ObservedSocket {
                 },
                 DatagramReply::Data { chunk, .. },
             ) => (tip, Body::Proof { after_height, before_height }, chunk),
-            (DatagramRequest::Relay { request, .. }, DatagramReply::Data { chunk, .. }) => {
-                let bytes = add_relay_chunk(&mut self.relay_chunks, request.nonce, chunk)?;
-                let request_us = self.find_request_time(&request.nonce)?;
-                self.traffic.add_relayed_claims(
-                    request,
-                    &decode(&bytes).ok()?,
-                    request_us,
-                    get_unix_micros(),
-                );
-                return Some(());
-            }
             _ => return None,
         };
         self.traffic.replies.lock().add_chunk(index, tip, body, chunk);
@@ -222,16 +224,15 @@ impl DatagramSocket for ObservedSocket {
     fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
         let time_us = get_unix_micros();
         let request = DatagramRequest::decode(datagram);
-        // These go to an entry, which need not be drawn, and ask for no claim of its own.
-        let is_entry_request =
-            matches!(request, Some(DatagramRequest::Hello { .. } | DatagramRequest::Attest { .. }));
-        if let Some(index) =
-            self.traffic.address_book.find_index(&shorten_key(&peer.key)).filter(|_| !is_entry_request)
-        {
-            self.traffic.contacts.lock().record_request(index, time_us);
-        }
-        if let Some(DatagramRequest::Relay { request, .. }) = &request {
-            self.traffic.add_relay_request(request, time_us);
+        // Any other request can go to an entry, which need not be drawn.
+        match &request {
+            Some(DatagramRequest::Claim { .. }) => {
+                if let Some(index) = self.traffic.address_book.find_index(&shorten_key(&peer.key)) {
+                    self.traffic.contacts.lock().record_request(index, time_us);
+                }
+            }
+            Some(DatagramRequest::Relay { request, .. }) => self.traffic.add_relay_request(request, time_us),
+            _ => {}
         }
         self.requests.extend(request.map(|request| SentRequest { time_us, peer: peer.clone(), request }));
         self.inner.send_datagram(peer, datagram)
@@ -283,7 +284,8 @@ mod tests {
 
         traffic.add_relay_request(&request, 5);
         let request = DatagramRequest::Relay { tag: Tag::default(), cookie: Cookie::default(), request };
-        let requests = vec![SentRequest { time_us: 5, peer: addresses[2].clone(), request }];
+        let entry = PeerAddress::from_key_pair(&KeyPair::generate(), source);
+        let requests = vec![SentRequest { time_us: 5, peer: entry, request }];
         let mut socket = ObservedSocket {
             inner: Box::<UdpSockets>::default(),
             traffic: traffic.clone(),

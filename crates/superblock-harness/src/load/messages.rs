@@ -3,29 +3,42 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use superblock_checker::recording::{StreamEvent, get_unix_micros};
 use superblock_client_core::sync::{Action, ConnectionId, Input, StateMachine};
 use superblock_wire::{Request, Response, datagram::Nonce, decode, message::ShortHash, relay::RelayRequest};
 
 use super::contacts::SyncTraffic;
 
+/// What a request asks of the machine that gets it, in ascending order.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Demand {
+    /// Admission, a complaint's receipt, or what other nodes have signed.
+    #[default]
+    EntryService,
+    /// What an entry serves too, although it need not be drawn.
+    Data,
+    Claim,
+}
+
 /// A request whose responses have not all arrived.
 #[derive(Default)]
 struct OpenRequest {
     time_us: u64,
+    demand: Demand,
     /// `None` until a request for the node's current tip is answered by a claim.
     tip: Option<ShortHash>,
     /// A series of segments counts as one.
     response_count: usize,
     relay_requests: VecDeque<RelayRequest>,
+    attestation_request: Option<RelayRequest>,
     /// For which a signed claim answers it.
     nonce: Option<Nonce>,
 }
 
 impl OpenRequest {
     fn add_request(&mut self, request: Request) {
-        match request {
+        let demand = match request {
             Request::Batch { tip, requests } => {
                 self.tip = tip;
                 return requests
@@ -37,25 +50,40 @@ impl OpenRequest {
                 self.nonce = Some(nonce);
                 return self.add_request(Request::Batch { tip: Some(tip), requests });
             }
-            Request::SignedClaim { nonce } => self.nonce = Some(nonce),
-            Request::Update { .. } => self.response_count += 2,
-            Request::Relay(request) => self.relay_requests.push_back(request),
-            _ => {}
-        }
-        self.response_count += 1;
+            Request::Claim => Demand::Claim,
+            Request::SignedClaim { nonce } => {
+                self.nonce = Some(nonce);
+                Demand::Claim
+            }
+            Request::Update { .. } => {
+                self.response_count += 2;
+                if self.tip.is_none() { Demand::Claim } else { Demand::Data }
+            }
+            Request::Relay(request) => {
+                self.relay_requests.push_back(request);
+                Demand::EntryService
+            }
+            Request::Attest(request) => {
+                self.attestation_request = Some(request);
+                Demand::EntryService
+            }
+            Request::Complaint(_) | Request::Pending { .. } => Demand::EntryService,
+            _ => Demand::Data,
+        };
+        (self.demand, self.response_count) = (self.demand.max(demand), self.response_count + 1);
     }
 }
 
 struct StreamObserver<'a> {
     traffic: &'a SyncTraffic,
-    /// Each candidate's index in the address book.
+    /// Each candidate's index in the address book. Monitors and listed entries have none.
     indexes: &'a [usize],
     /// By the connection's serial number.
     open_requests: HashMap<u32, VecDeque<OpenRequest>>,
     /// A connect, with its time, until the next action shows whom it is for.
     last_connect: Option<(ConnectionId, u64)>,
-    /// By serial number, the connections to an entry or a monitor, with any request for attestations. They ask no peer for its claim.
-    entry_connections: HashMap<u32, Option<RelayRequest>>,
+    /// The serial numbers of the connections that have used their machine only as an entry. Their time counts against no peer.
+    entry_connections: HashSet<u32>,
 }
 
 impl<'a> StreamObserver<'a> {
@@ -64,9 +92,14 @@ impl<'a> StreamObserver<'a> {
         Self { traffic, indexes, open_requests, last_connect: None, entry_connections }
     }
 
+    /// Returns the peer that `connection` asks as a drawn one.
+    fn find_asked_peer(&self, connection: ConnectionId) -> Option<usize> {
+        let peer = self.indexes.get(connection.endpoint.peer).copied();
+        peer.filter(|_| !self.entry_connections.contains(&connection.serial))
+    }
+
     fn record_event(&self, connection: ConnectionId, event: StreamEvent, time_us: u64) {
-        if !self.entry_connections.contains_key(&connection.serial) {
-            let peer = self.indexes[connection.endpoint.peer];
+        if let Some(peer) = self.find_asked_peer(connection) {
             self.traffic.contacts.lock().record_stream_event(peer, connection.serial, event, time_us);
         }
     }
@@ -77,35 +110,33 @@ impl<'a> StreamObserver<'a> {
         }
     }
 
+    fn observe_request(&mut self, connection: ConnectionId, request: Request, time_us: u64) {
+        let mut open = OpenRequest { time_us, ..OpenRequest::default() };
+        open.add_request(request);
+        open.relay_requests.iter().for_each(|request| self.traffic.add_relay_request(request, time_us));
+        let peer = self.indexes.get(connection.endpoint.peer);
+        let is_asked = peer.is_some_and(|peer| self.traffic.contacts.lock().has_contact(*peer));
+        if open.demand >= if is_asked { Demand::Data } else { Demand::Claim } {
+            self.entry_connections.remove(&connection.serial);
+        } else if self.last_connect.is_some_and(|(last, _)| last == connection) {
+            self.entry_connections.insert(connection.serial);
+        }
+        self.record_connect();
+        self.open_requests.entry(connection.serial).or_default().push_back(open);
+        self.record_event(connection, StreamEvent::Requested, time_us);
+    }
+
     fn observe_action(&mut self, action: &Action, time_us: u64) {
-        let request = match action {
-            Action::Send { connection, request } => {
-                decode(request).ok().map(|request| (connection.serial, request))
-            }
-            _ => None,
-        };
-        match &request {
-            Some((serial, Request::Attest(request))) => {
-                _ = self.entry_connections.insert(*serial, Some(request.clone()))
-            }
-            Some((serial, Request::Complaint(_))) => _ = self.entry_connections.insert(*serial, None),
-            _ => {}
+        if let Action::Send { connection, request } = action
+            && let Ok(request) = decode(request)
+        {
+            return self.observe_request(*connection, request, time_us);
         }
         self.record_connect();
         match *action {
             Action::Connect { connection } => self.last_connect = Some((connection, time_us)),
-            Action::Send { connection, .. } => {
-                let Some((_, request)) = request else { return };
-                let mut open = OpenRequest { time_us, ..OpenRequest::default() };
-                open.add_request(request);
-                open.relay_requests
-                    .iter()
-                    .for_each(|request| self.traffic.add_relay_request(request, time_us));
-                self.open_requests.entry(connection.serial).or_default().push_back(open);
-                self.record_event(connection, StreamEvent::Requested, time_us);
-            }
             Action::Close { connection } => self.record_event(connection, StreamEvent::Settled, time_us),
-            Action::SendDatagram { .. } => {}
+            Action::Send { .. } | Action::SendDatagram { .. } => {}
         }
     }
 
@@ -133,32 +164,39 @@ impl<'a> StreamObserver<'a> {
     }
 
     fn observe_message(&mut self, connection: ConnectionId, message: &[u8], time_us: u64) -> Option<()> {
-        if let Some(request) = self.entry_connections.get(&connection.serial) {
-            let Response::Attestations(relayed) = decode(message).ok()? else { return None };
-            self.traffic.add_attestations(request.as_ref()?, &relayed);
-            return Some(());
-        }
+        let asked_peer = self.find_asked_peer(connection);
         let requests = self.open_requests.get_mut(&connection.serial)?;
-        let (request, peer) = (requests.front_mut()?, self.indexes[connection.endpoint.peer]);
+        let (request, response) = (requests.front_mut()?, decode(message).ok());
         let SyncTraffic { observer, replies, contacts, .. } = self.traffic;
-        contacts.lock().record_message(peer, time_us);
-        request.response_count -= match decode(message).ok()? {
+        // Admission is no answer: a peer that sends nothing else stays unheard.
+        if let Some(peer) = asked_peer
+            && !matches!(response, Some(Response::Hello(_) | Response::Wait(_) | Response::Pending(_)))
+        {
+            contacts.lock().record_message(peer, time_us);
+        }
+        let request_us = request.time_us;
+        let add_claim =
+            |claim| asked_peer.map(|peer| self.traffic.add_claim(peer, &claim, request_us, time_us));
+        request.response_count -= match response? {
             Response::Claim(claim) => {
-                request.tip = Some(self.traffic.add_claim(peer, &claim, request.time_us, time_us));
+                request.tip = add_claim(claim).or(request.tip);
                 1
             }
             Response::UnknownTip { claim, .. } => {
-                self.traffic.add_claim(peer, &claim, request.time_us, time_us);
+                add_claim(claim);
                 request.response_count
             }
             Response::SignedClaim { signed, known_tips } => {
-                let claim = self.traffic.authenticate_claim(
-                    peer,
-                    &request.nonce?,
-                    &signed.with_known_tips(known_tips),
-                )?;
-                self.traffic.add_claim(peer, &claim, request.time_us, time_us);
+                if let Some(peer) = asked_peer {
+                    let signed = signed.with_known_tips(known_tips);
+                    add_claim(self.traffic.authenticate_claim(peer, &request.nonce?, &signed)?);
+                }
                 request.response_count
+            }
+            Response::Wait(_) => request.response_count,
+            Response::Attestations(relayed) => {
+                self.traffic.add_attestations(request.attestation_request.as_ref()?, &relayed);
+                1
             }
             Response::RelayedClaims(relayed) => {
                 self.traffic.add_relayed_claims(
@@ -170,7 +208,9 @@ impl<'a> StreamObserver<'a> {
                 1
             }
             Response::Segment { segment, is_last } => {
-                request.tip.inspect(|tip| replies.lock().add_segment(observer, peer, tip, &segment));
+                if let Some((peer, tip)) = self.indexes.get(connection.endpoint.peer).zip(request.tip) {
+                    replies.lock().add_segment(observer, *peer, &tip, &segment);
+                }
                 usize::from(is_last)
             }
             _ => 1,
@@ -225,26 +265,71 @@ impl<M: StateMachine> StateMachine for ObservedMachine<'_, M> {
 mod tests {
     use std::sync::Arc;
 
-    use superblock_checker::recording::Recorder;
+    use superblock_checker::recording::{ContactRecord, Recorder};
     use superblock_client_core::sync::Endpoint;
-    use superblock_proof::Update;
+    use superblock_proof::{Prover, Update};
     use superblock_testkit::chains::build_history;
-    use superblock_wire::encode;
+    use superblock_wire::{EntryStatus, StreamHello, encode};
 
     use super::{
         super::{observer::Observer, peers::AddressBook},
         *,
     };
 
-    #[test]
-    fn wait_ends_with_the_last_message_of_the_last_response() {
-        let (prover, file) = (build_history(200, 1), tempfile::NamedTempFile::new().unwrap());
+    fn create_traffic(prover: &Prover) -> SyncTraffic {
+        let file = tempfile::NamedTempFile::new().unwrap();
         let observer =
             Observer::new(prover.view().consensus().clone(), Recorder::create(file.path()).unwrap());
-        let traffic = SyncTraffic::new(
+        SyncTraffic::new(
             Arc::new(AddressBook::new(Vec::new(), &Default::default()).unwrap()),
             Arc::new(observer),
+        )
+    }
+
+    /// Returns the contacts at 100 us. Each exchange has a connection to `peer`, and its response takes 10 us.
+    fn record_exchanges(peer: usize, exchanges: &[(Request, Option<Response>)]) -> Vec<ContactRecord> {
+        let traffic = create_traffic(&build_history(10, 1));
+        let mut observer = StreamObserver::new(&traffic, &[0]);
+        for (serial, (request, response)) in (0..).zip(exchanges) {
+            let connection = ConnectionId { endpoint: Endpoint { peer, replica: 0 }, serial };
+            let batch = Request::Batch {
+                tip: None,
+                requests: vec![encode(&StreamHello::default().to_request()), encode(request)],
+            };
+            let time_us = 10 * u64::from(serial);
+            observer.observe_action(&Action::Connect { connection }, time_us);
+            observer.observe_action(&Action::Send { connection, request: encode(&batch) }, time_us);
+            if let Some(response) = response {
+                observer.observe_input(&Input::Message(connection, &encode(response)), time_us + 10);
+            }
+        }
+        traffic.contacts.into_inner().finish_contacts(100)
+    }
+
+    #[test]
+    fn only_a_request_for_its_claim_asks_a_peer() {
+        let data = (Request::Ancestry { stored_height: 1 }, None);
+        let claim = (Request::Claim, Some(Response::Wait(EntryStatus::default())));
+        assert_eq!(record_exchanges(0, std::slice::from_ref(&data)), []);
+        assert_eq!(record_exchanges(1, std::slice::from_ref(&claim)), []);
+        let contact = &record_exchanges(0, &[data.clone(), claim, data])[0];
+        assert_eq!((contact.asked_us, contact.longest_wait_us), (10, 80));
+    }
+
+    #[test]
+    fn admission_is_neither_an_answer_nor_a_timeout() {
+        let wait = (Request::Claim, Some(Response::Wait(EntryStatus::default())));
+        let contact = &record_exchanges(0, &[wait, (StreamHello::default().to_request(), None)])[0];
+        assert_eq!(
+            (contact.longest_wait_us, contact.answered_us, contact.has_other_reply),
+            (10, None, false)
         );
+    }
+
+    #[test]
+    fn wait_ends_with_the_last_message_of_the_last_response() {
+        let prover = build_history(200, 1);
+        let traffic = create_traffic(&prover);
         let mut observer = StreamObserver::new(&traffic, &[0]);
         let connection = ConnectionId { endpoint: Endpoint { peer: 0, replica: 0 }, serial: 0 };
         let proof_request = Request::Proof { after_height: 0, before_height: 200, header_limit: 999 };

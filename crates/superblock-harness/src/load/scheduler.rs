@@ -89,8 +89,7 @@ impl Scheduler {
         };
         self.runtimes.rotate_left(1);
         self.runtimes[0].spawn(async move {
-            // The box is allocated and freed on the client's thread.
-            Box::pin(context.run_client(scheduled_us, seed)).await;
+            context.run_client(scheduled_us, seed).await;
             drop(permit);
         });
     }
