@@ -96,6 +96,9 @@ impl<'a> PoolFeed<'a> {
             offers: Vec::new(),
         };
         let mut is_needed = is_due || self.sent_selection != Some(update.is_selected);
+        if !is_needed && !update.is_push_link {
+            return None;
+        }
         let mut last_sequence = self.sent_sequence;
         // A peer that downloads several blocks needs its link for them.
         let peer_height = self.peer.announcement.borrow().tip.height;

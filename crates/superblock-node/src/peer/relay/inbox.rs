@@ -21,6 +21,9 @@ const BYTE_LIMIT: usize = 96 << 10;
 const UPDATE_OVERHEAD: usize = 256;
 const TRANSACTION_OVERHEAD: usize = 64;
 const ID_BYTES: usize = 16;
+/// How much later a peer's next turn is, per unit of the time of its last. It exceeds the number of peers times the ratio of
+/// a batch's interval to its duration, so that costly peers come last.
+const TURN_DELAY_FACTOR: u32 = 2048;
 
 struct QueuedUpdate {
     update: PoolUpdate,
@@ -34,6 +37,7 @@ struct State {
     updates: Vec<QueuedUpdate>,
     /// Includes the updates that are being applied.
     byte_count: usize,
+    turn_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -82,18 +86,41 @@ impl Inbox {
         self.state.lock().updates.iter().map(|queued| queued.due_time).min()
     }
 
-    /// Adds the updates' transactions to the queue of `origin`, and keeps the unknown ids until they are due. May block.
-    pub fn apply_updates(&self, handle: &NodeHandle, origin: Origin, missing: &MissingOffers) {
+    /// Returns the key by which a batch orders the peers.
+    pub fn get_turn_time(&self) -> Option<Instant> {
+        self.state.lock().turn_time
+    }
+
+    /// Adds the updates' transactions to the queue of `origin`, and keeps the unknown ids until they are due. It stops
+    /// at `deadline`, because each transaction can take a read of a block.
+    pub fn apply_updates(
+        &self,
+        handle: &NodeHandle,
+        origin: Origin,
+        missing: &MissingOffers,
+        deadline: Instant,
+    ) {
         let (mut updates, mut freed_byte_count) = (std::mem::take(&mut self.state.lock().updates), 0);
+        if updates.is_empty() {
+            return;
+        }
+        let (start_time, mut is_late) = (Instant::now(), false);
         updates.retain_mut(|QueuedUpdate { update, byte_count, due_time }| {
-            for (class, transaction) in std::mem::take(&mut update.transactions) {
-                let id = ShortId::from(&transaction.compute_id());
+            let mut transactions = std::mem::take(&mut update.transactions).into_iter();
+            while !is_late && let Some(pushed) = transactions.next() {
+                let (offer, (class, transaction)) = (convert_to_offer(&pushed), pushed);
                 // The request is repeated until the chain can be searched.
-                update.offers.extend(
-                    insert_transaction(handle, transaction, origin, class).err().map(|_| (class, id)),
-                );
+                update
+                    .offers
+                    .extend(insert_transaction(handle, transaction, origin, class).err().map(|_| offer));
+                is_late = Instant::now() > deadline;
+            }
+            if is_late {
+                update.transactions.extend(transactions);
+                return true;
             }
             handle.pool().add_short_offers(&mut update.offers, origin);
+            is_late = Instant::now() > deadline;
             if !update.offers.is_empty() {
                 if *due_time > Instant::now() {
                     return true;
@@ -105,6 +132,30 @@ impl Inbox {
         });
         let mut state = self.state.lock();
         state.byte_count -= freed_byte_count;
+        state.turn_time = Some(start_time + start_time.elapsed() * TURN_DELAY_FACTOR);
         state.updates.splice(..0, updates);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory_network::{MemoryNode, create_genesis};
+
+    #[tokio::test]
+    async fn a_turn_ends_at_its_deadline_and_the_next_ones_add_the_rest() {
+        let node = MemoryNode::start(&create_genesis(1), 1, |_| {});
+        let (handle, inbox, missing) =
+            (&node.context.chain.handle, Inbox::default(), MissingOffers::default());
+        let transactions = (0..3).map(|byte| (RankClass::default(), Transaction(vec![byte]))).collect();
+        inbox.queue_update(handle.pool(), PoolUpdate { transactions, ..PoolUpdate::default() }, &missing);
+        let deadline = Instant::now() - Duration::from_millis(1);
+        let transaction_counts = [(); 4].map(|()| {
+            inbox.apply_updates(handle, Origin::Local, &missing, deadline);
+            handle.metrics().pool_transaction_count.get()
+        });
+        assert_eq!(transaction_counts, [1, 2, 3, 3]);
+        assert_eq!(inbox.get_due_time(), None);
+        assert_eq!(inbox.state.lock().byte_count, 0);
     }
 }

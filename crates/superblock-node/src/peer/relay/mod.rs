@@ -19,7 +19,6 @@ use std::{
     time::Duration,
 };
 
-use rand::seq::SliceRandom;
 use superblock_chain::Transaction;
 use tokio::{sync::Notify, time::Instant};
 
@@ -43,7 +42,8 @@ use crate::{
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// With two, a random network is connected, and a node has four push links on average.
 const SELECTED_PEER_COUNT: usize = 2;
-/// The time of one batch for inbound peers. They cost nothing, so they must not delay outbound ones.
+/// The time of one batch for one peer, and for all inbound peers. Those cost nothing, so they must not delay outbound ones.
+const PEER_TIME_LIMIT: Duration = Duration::from_millis(2);
 const INBOUND_TIME_LIMIT: Duration = Duration::from_millis(5);
 
 /// The relay's state of one connection.
@@ -78,11 +78,13 @@ impl RelayState {
     }
 
     pub fn receive_sequence(&self, sequence: u64) {
-        match sequence {
-            POOL_UPDATE_MARKER => self.accepts_updates.store(true, Relaxed),
-            _ => self.missing_offers.record_sequence(sequence),
+        if !self.accepts_updates.load(Relaxed) {
+            match sequence {
+                POOL_UPDATE_MARKER => self.accepts_updates.store(true, Relaxed),
+                _ => self.missing_offers.record_sequence(sequence),
+            }
+            self.feed_changes.notify_one();
         }
-        self.feed_changes.notify_one();
     }
 
     pub fn receive_update(&self, handle: &NodeHandle, update: PoolUpdate) {
@@ -111,14 +113,17 @@ pub(crate) async fn relay_transactions(handle: NodeHandle) {
 
 fn run_batch(handle: &NodeHandle) {
     let (pool, mut peers) = (handle.pool(), handle.list_connections());
-    peers.shuffle(&mut rand::rng());
-    peers.sort_by_key(|peer| !peer.is_outbound());
+    peers.sort_by_cached_key(|peer| (!peer.is_outbound(), peer.relay.inbox.get_turn_time()));
     let mut inbound_start_time = None;
     for peer in &peers {
-        if peer.is_outbound()
-            || inbound_start_time.get_or_insert_with(Instant::now).elapsed() < INBOUND_TIME_LIMIT
-        {
-            peer.relay.inbox.apply_updates(handle, get_origin(peer), &peer.relay.missing_offers);
+        let now = Instant::now();
+        if peer.is_outbound() || now < *inbound_start_time.get_or_insert(now) + INBOUND_TIME_LIMIT {
+            peer.relay.inbox.apply_updates(
+                handle,
+                get_origin(peer),
+                &peer.relay.missing_offers,
+                now + PEER_TIME_LIMIT,
+            );
         }
     }
     // What arrives after this call schedules its own batch.
