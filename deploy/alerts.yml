@@ -24,7 +24,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} reported {{ $labels.code }} in the last 15 minutes." }
 
       - alert: SuperblockNotCaughtUp
-        expr: superblock_problem{code=~"no_peers|below_minimum_work|connecting|catching_up|unconfirmed_tip"} == 1
+        expr: superblock_problem{code=~"no_peers|below_minimum_work|connecting|catching_up|unheard_peers|unconfirmed_tip"} == 1
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} reports {{ $labels.code }}." }

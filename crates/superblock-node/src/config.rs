@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use superblock_chain::Hash;
 use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
 
 use crate::server::ServerLimits;
@@ -35,6 +36,8 @@ pub struct NodeConfig {
     pub miner: Option<MinerConfig>,
     /// The initial argument of [`crate::NodeHandle::set_draining`].
     pub is_draining: bool,
+    /// The initial argument of [`crate::NodeHandle::set_trusted_tip`].
+    pub trusted_tip: Option<Hash>,
     /// The initial argument of [`crate::Clock::set_offset`], which only tests need.
     pub clock_offset_seconds: i64,
 }
@@ -53,6 +56,7 @@ impl NodeConfig {
             peers: PeerConfig::default(),
             miner: None,
             is_draining: false,
+            trusted_tip: None,
             clock_offset_seconds: 0,
         }
     }
@@ -78,8 +82,8 @@ pub struct PeerConfig {
     pub timeout: Duration,
     /// The mean time between replacements of one outbound peer, which reconnect partitions.
     pub rotation_interval: Duration,
-    /// How long a syncing node that hears only a minority of the peers that it knows, and has no recent tip that a
-    /// ready peer confirms, waits before it becomes ready.
+    /// How long a syncing node waits for a quorum of its seeds, unless a ready peer confirms a recent tip. Also how long a
+    /// miner with an old tip that has heard most of the peers that it knows waits for the others.
     pub minority_timeout: Duration,
     /// The bytes of headers and transactions that the node stores for chains not yet shown to reach the
     /// network's minimum work. Below this limit an empty node catches up in one pass.

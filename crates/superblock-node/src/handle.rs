@@ -81,6 +81,7 @@ struct SharedState {
     problems: ProblemSet,
     progress: ChainProgress,
     seeds: watch::Sender<Vec<PeerAddress>>,
+    trusted_tip: Mutex<Option<Hash>>,
     seed_reports: Mutex<SeedReports>,
     known_tips: Mutex<KnownTips>,
     lost_peers: Mutex<LostPeers>,
@@ -117,6 +118,7 @@ impl NodeHandle {
             problems: ProblemSet::new(&metrics),
             progress: ChainProgress::default(),
             seeds: watch::Sender::default(),
+            trusted_tip: Mutex::default(),
             seed_reports: Mutex::default(),
             known_tips: Mutex::new(KnownTips::new(rand::random())),
             lost_peers: Mutex::default(),
@@ -272,6 +274,16 @@ impl NodeHandle {
     pub fn set_draining(&self, is_draining: bool) {
         let message = is_draining.then(|| "the operator has set `drain`".to_owned());
         self.0.problems.update_problem(Problem::Draining, message);
+    }
+
+    /// Lets the node mine on the block with `hash` and vouch for it, although that is old and most known peers do not answer.
+    pub fn set_trusted_tip(&self, hash: Option<Hash>) {
+        *self.0.trusted_tip.lock() = hash;
+        self.0.progress.request_decision();
+    }
+
+    pub(crate) fn get_trusted_tip(&self) -> Option<Hash> {
+        *self.0.trusted_tip.lock()
     }
 
     pub(crate) fn subscribe_seeds(&self) -> watch::Receiver<Vec<PeerAddress>> {

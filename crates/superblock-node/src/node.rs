@@ -98,6 +98,7 @@ impl Node {
         let (chain, inbox) = ChainService::start(store, data_directory.clone(), failure_sender);
         chain.handle.clock().set_offset(config.clock_offset_seconds);
         chain.handle.set_draining(config.is_draining);
+        chain.handle.set_trusted_tip(config.trusted_tip);
         let pool_file = PoolFile::new(data_directory.clone(), genesis_hash);
         pool_file.restore_pool(chain.handle.pool()).map_err(NodeError::RestorePool)?;
         chain.remove_confirmed_transactions();

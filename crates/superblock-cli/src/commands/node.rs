@@ -126,9 +126,12 @@ fn reload_config(
     node.peer_list().set_configured_peers(&config.network, &config.relayed_peers);
     node.replace_seeds(config.network.peers);
     node.set_draining(settings.drain);
-    let Settings { peers, peer_list, log_level, drain, .. } = initial.clone();
-    if (Settings { peers, peer_list, log_level, drain, ..settings }) != *initial {
-        tracing::warn!("changes other than `peers`, `peer_list`, `log_level` and `drain` need a restart");
+    node.set_trusted_tip(settings.trusted_tip);
+    let Settings { peers, peer_list, log_level, drain, trusted_tip, .. } = initial.clone();
+    if (Settings { peers, peer_list, log_level, drain, trusted_tip, ..settings }) != *initial {
+        tracing::warn!(
+            "changes other than `peers`, `peer_list`, `log_level`, `drain` and `trusted_tip` need a restart"
+        );
     }
     Ok(())
 }

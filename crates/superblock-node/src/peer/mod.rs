@@ -20,4 +20,4 @@ pub(crate) use network::PeerNetwork;
 pub(crate) use relay::{relay_transactions, request_block_data};
 pub use responder::respond_from_chain;
 pub use submit::{SubmitChainError, submit_chain};
-pub(crate) use survey::run_surveys;
+pub(crate) use survey::{poll_peer, run_surveys};

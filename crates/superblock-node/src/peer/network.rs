@@ -210,7 +210,7 @@ impl PeerNetwork {
             .filter(|peer| self.config.is_discovery_enabled && !excluded_keys.contains(&peer.key))
             .cloned()
             .collect();
-        self.monitor.set_known_keys(self.known_peers.iter().map(|peer| peer.key).collect());
+        self.monitor.set_remembered_peers(self.remembered_peers.list_addresses());
     }
 
     fn apply_seeds(&mut self) {

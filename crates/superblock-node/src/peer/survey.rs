@@ -1,4 +1,4 @@
-//! Asks seeds for their time and their tip.
+//! Asks peers for their time and their tip.
 
 use std::{convert::Infallible, net::IpAddr, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -78,18 +78,37 @@ pub(crate) async fn run_surveys(handle: NodeHandle, source_ip: Option<IpAddr>) {
     }
 }
 
+/// Returns a connection that the node at `address` treats as a survey, and its announcement.
+async fn open_survey(
+    handle: &NodeHandle,
+    address: &PeerAddress,
+    source_ip: Option<IpAddr>,
+) -> Result<(Link, Announcement), PeerError> {
+    // The peer has nothing to download from a node that announces the genesis block.
+    let announcement = Announcement::from_genesis(handle.load_snapshot().view().consensus());
+    let (mut link, _) = Link::connect(address, source_ip, &announcement.tip.hash).await?;
+    let hello =
+        link.exchange_hello(Hello { advertised_address: None, addresses: Vec::new(), announcement }).await?;
+    Ok((link, hello.announcement))
+}
+
+/// Returns the current announcement of the node at `address`, or `None` if it does not answer.
+pub(crate) async fn poll_peer(
+    handle: &NodeHandle,
+    address: &PeerAddress,
+    source_ip: Option<IpAddr>,
+) -> Option<Announcement> {
+    Some(timeout(SURVEY_TIMEOUT, open_survey(handle, address, source_ip)).await.ok()?.ok()?.1)
+}
+
 async fn ask_seed(
     handle: &NodeHandle,
     seed: &PeerAddress,
     source_ip: Option<IpAddr>,
 ) -> Result<(), PeerError> {
-    // The seed has nothing to download from a node that announces the genesis block.
-    let announcement = Announcement::from_genesis(handle.load_snapshot().view().consensus());
-    let (mut link, _) = Link::connect(seed, source_ip, &announcement.tip.hash).await?;
+    let (mut link, announcement) = open_survey(handle, seed, source_ip).await?;
     let request_time = Instant::now();
-    let hello =
-        link.exchange_hello(Hello { advertised_address: None, addresses: Vec::new(), announcement }).await?;
-    crate::readiness::record_announcement(handle, seed.key, &hello.announcement);
+    crate::readiness::record_announcement(handle, seed.key, &announcement);
     link.writer.write_message(&Message::Request(PeerRequest::TIME)).await?;
     loop {
         if let Message::Response(response) = link.reader.read_message().await? {

@@ -9,20 +9,20 @@
 //! 3. **An outbound peer confirms the tip**, unless the node has no seeds:
 //!    - at once, if that peer is `Ready`, and there is a quorum, or 3 such seeds, or a recent tip;
 //!    - after [`SETTLED_DELAY`], if it is `Settled`, as after a simultaneous start, and a quorum does not outvote it;
-//!    - otherwise after `minority_timeout`. A miner with an old tip then needs a seed or listed peer.
-//! 4. **With an old tip, it has heard the peers that it knows** since its start: a ready one or a quorum, or else
-//!    `minority_timeout` has passed. A miner also gives the peers that know it [`LISTENING_DURATION`] to connect.
+//!    - otherwise after `minority_timeout`.
+//! 4. **With an old tip, it has [heard the peers that it knows](super::known_peers).** A miner also gives the peers that know it
+//!    [`LISTENING_DURATION`] to connect.
 //!
-//! A quorum is a majority of the node and those peers, or of a full set of outbound peers. A ready node needs only 1 and an
+//! A quorum is a majority of the node and its seeds, or of a full set of outbound peers. A ready node needs only 1, 4 and an
 //! outbound peer.
 
 use std::{collections::HashMap, time::Duration};
 
-use superblock_chain::Work;
+use superblock_chain::{Hash, Work};
 use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
-use super::{Problem, heavier_chains::HeavierChains, timer::Timer};
+use super::{Problem, heavier_chains::HeavierChains, known_peers::KnownPeers, timer::Timer};
 use crate::{claim_audit::LocalTip, peer::protocol::SyncStatus};
 
 /// How long unfinished connection attempts delay readiness after the first one succeeded.
@@ -62,13 +62,19 @@ pub(crate) enum Stage {
         "{supporter_count} outbound peers confirm the tip, and {heard_count} of {seed_count} seeds were heard"
     )]
     UnconfirmedTip { supporter_count: usize, heard_count: usize, seed_count: usize },
-    #[error("the tip is old, and {heard_count} of {known_count} listed or earlier peers were heard")]
-    UnheardPeers { heard_count: usize, known_count: usize },
+    #[error(
+        "the tip is old, and {heard_count} of {voter_count} listed or earlier peers have no newer blocks; the node needs over half, \
+         and briefly awaits the rest; if they are gone for good, remove them from its list, or set `trusted_tip` to {tip_hash}"
+    )]
+    UnheardPeers { tip_hash: Hash, heard_count: usize, voter_count: usize },
 }
 
 impl Stage {
     pub fn get_status(self) -> SyncStatus {
-        if self.get_problem() == Problem::UnconfirmedTip { SyncStatus::Settled } else { SyncStatus::Behind }
+        match self {
+            Self::UnconfirmedTip { .. } | Self::UnheardPeers { .. } => SyncStatus::Settled,
+            _ => SyncStatus::Behind,
+        }
     }
 
     pub fn get_problem(self) -> Problem {
@@ -77,7 +83,8 @@ impl Stage {
             Self::BelowMinimumWork { .. } => Problem::BelowMinimumWork,
             Self::Connecting => Problem::Connecting,
             Self::AwaitingProof { .. } | Self::CatchingUp { .. } => Problem::CatchingUp,
-            Self::UnconfirmedTip { .. } | Self::UnheardPeers { .. } => Problem::UnconfirmedTip,
+            Self::UnconfirmedTip { .. } => Problem::UnconfirmedTip,
+            Self::UnheardPeers { .. } => Problem::UnheardPeers,
         }
     }
 }
@@ -87,10 +94,8 @@ impl Stage {
 pub(super) struct ReadinessRules {
     pub minimum_work: Work,
     pub seed_count: usize,
-    /// The keys of the seeds, and of the listed and earlier peers that the node dials at its start.
-    pub known_count: usize,
     pub outbound_limit: usize,
-    /// How long a node that hears only a minority of those peers waits before it trusts that minority.
+    /// See [`crate::PeerConfig::minority_timeout`].
     pub minority_timeout: Duration,
     pub is_miner: bool,
 }
@@ -100,8 +105,6 @@ pub(super) struct ReadinessRules {
 pub(super) enum PeerKind {
     Inbound,
     Discovered,
-    /// It was an outbound peer before the node started.
-    Remembered,
     /// The network file or the signed list names it.
     Listed,
     Seed,
@@ -122,9 +125,12 @@ pub(super) struct PeerObservation {
 /// The node's current state.
 pub(super) struct Observation {
     pub is_ready: bool,
+    pub has_fault: bool,
     pub tip: LocalTip,
     /// Whether the tip's timestamp is within one maximal step of the clock.
     pub is_tip_recent: bool,
+    /// Whether the operator has stated that no peer has newer blocks.
+    pub is_tip_trusted: bool,
     /// Whether a connection attempt, or the first request for a peer's time, is unfinished.
     pub is_dialing: bool,
     /// Whether the clock is disputed until a survey, which has a timeout, ends.
@@ -151,7 +157,7 @@ impl Observation {
             .filter(|peer| peer.claimed_work <= self.tip.block.work && peer.status != SyncStatus::Behind)
     }
 
-    fn count_ready_supporters(&self, kind: PeerKind) -> usize {
+    pub fn count_ready_supporters(&self, kind: PeerKind) -> usize {
         self.list_supporters(kind).filter(|peer| peer.status == SyncStatus::Ready).count()
     }
 
@@ -162,9 +168,9 @@ impl Observation {
             .count()
     }
 
-    /// Returns whether the node has heard a quorum of the `peer_count` peers of at least `kind`.
-    fn has_quorum(&self, kind: PeerKind, peer_count: usize, outbound_limit: usize) -> bool {
-        2 * (self.count_heard_peers(kind) + 1) > peer_count + 1
+    /// Returns whether the node has heard a quorum.
+    fn has_quorum(&self, &ReadinessRules { seed_count, outbound_limit, .. }: &ReadinessRules) -> bool {
+        2 * (self.count_heard_peers(PeerKind::Seed) + 1) > seed_count + 1
             || (self.list_peers(PeerKind::Discovered).count() >= outbound_limit
                 && 2 * self.count_heard_peers(PeerKind::Discovered) > outbound_limit)
     }
@@ -193,9 +199,9 @@ struct Conditions {
 #[derive(Default)]
 pub(super) struct ReadinessDecision {
     pub heavier_chains: HeavierChains,
+    pub known_peers: KnownPeers,
     conditions: Conditions,
-    /// Whether the node has been ready since its start. A decision during a fault does not count: a clock in the past makes
-    /// every tip recent.
+    /// Whether the node has been ready since its start.
     pub has_been_ready: bool,
 }
 
@@ -210,11 +216,11 @@ impl ReadinessDecision {
         let now = timer.now;
         let (ReadinessRules { seed_count, minimum_work, .. }, tip_work) = (*rules, state.tip.block.work);
         if seed_count > 0 && state.list_peers(PeerKind::Discovered).next().is_none() {
-            self.reset_conditions();
+            self.reset_conditions(rules);
             return Some(Stage::NoPeers { seed_count });
         }
         if tip_work < minimum_work {
-            self.reset_conditions();
+            self.reset_conditions(rules);
             return Some(Stage::BelowMinimumWork { tip_work, minimum_work });
         }
         let is_claimed = |work: Work| {
@@ -229,16 +235,19 @@ impl ReadinessDecision {
             self.has_been_ready = true;
             self.conditions = Conditions { ready_time: Some(now), ..Conditions::default() };
             self.heavier_chains.reset_block_progress();
-            return proven_work.map(|proven_work| Stage::CatchingUp { tip_work, proven_work });
+            let stage = proven_work.map(|proven_work| Stage::CatchingUp { tip_work, proven_work });
+            return stage.or_else(|| self.known_peers.find_stage(rules, state, timer));
         }
         let connected_since = *self.conditions.connected_since.get_or_insert(now);
-        let is_stale_miner = rules.is_miner && !state.is_tip_recent;
+        let is_stale_miner = rules.is_miner && !state.is_tip_recent && !state.has_fault;
         let is_connecting = state.is_awaiting_survey
             || (state.is_dialing && !timer.has_passed(connected_since + DIAL_TIMEOUT))
             || (is_stale_miner && !timer.has_passed(connected_since + LISTENING_DURATION));
         let claimants =
             state.list_claimants(if is_stale_miner { PeerKind::Inbound } else { PeerKind::Discovered });
-        let claimed_work = claimants
+        let polled_claimants = self.known_peers.list_claimants().filter(|peer| peer.claimed_work > tip_work);
+        let claimed_work = Vec::from_iter(claimants.copied().chain(polled_claimants))
+            .iter()
             .filter(|peer| !timer.has_passed(self.get_claim_deadline(peer, now)))
             .map(|peer| peer.claimed_work)
             .max();
@@ -246,31 +255,36 @@ impl ReadinessDecision {
             (proven_work.max(state.kept_work).map(|proven_work| Stage::CatchingUp { tip_work, proven_work }))
                 .or(claimed_work.map(|claimed_work| Stage::AwaitingProof { tip_work, claimed_work }))
                 .or(is_connecting.then_some(Stage::Connecting));
+        if stage == Some(Stage::Connecting) {
+            self.known_peers.request_polls(rules, state);
+        }
         if stage.is_some() {
             (self.conditions.supported_since, self.conditions.quorum_since) = (None, None);
             return stage;
         }
-        let awaits_known_peers = !self.has_been_ready
-            && !state.is_tip_recent
-            && !timer.has_passed(connected_since + rules.minority_timeout);
-        self.check_support(rules, state, timer)
-            .or(check_known_peers(rules, state).filter(|_| awaits_known_peers))
+        let support_stage = self.check_support(rules, state, timer);
+        self.known_peers.find_stage(rules, state, timer).or(support_stage)
     }
 
-    /// Gives each claim its whole wait again, and stops the miner until the node is ready.
-    pub fn reset_conditions(&mut self) {
+    /// Gives each claim its whole wait again, and stops the miner until the node is ready. A miner may have missed blocks
+    /// meanwhile, or have been resumed from a snapshot, so it hears its peers again.
+    pub fn reset_conditions(&mut self, rules: &ReadinessRules) {
         self.conditions = Conditions::default();
+        if rules.is_miner {
+            self.known_peers.forget_answers();
+        }
     }
 
     /// Returns whether a node that a distant chain keeps unready may mine on its own tip, which an outbound peer must share.
     /// A running miner continues until that chain replaces its tip, unless most seeds claim more work.
-    pub fn permits_mining(&self, state: &Observation, now: Instant) -> bool {
-        let chains = &self.heavier_chains;
+    pub fn permits_mining(&mut self, rules: &ReadinessRules, state: &Observation, timer: &mut Timer) -> bool {
+        let (chains, now) = (&self.heavier_chains, timer.now);
         let is_running = self.conditions.ready_time > chains.overtaking_time && !state.is_outvoted();
         (is_running || chains.advance_time.is_some_and(|time| now >= time + MINING_DELAY))
             && chains.list_chains(now).next().is_some()
             && state.kept_work.is_none()
             && state.list_peers(PeerKind::Discovered).any(|peer| peer.claimed_work <= state.tip.block.work)
+            && self.known_peers.find_stage(rules, state, timer).is_none()
     }
 
     /// Returns the time until which the claim of `peer` delays readiness without a proof.
@@ -305,28 +319,15 @@ impl ReadinessDecision {
             return (seed_count > 0).then_some(stage);
         }
         let Conditions { supported_since, quorum_since, .. } = &mut self.conditions;
-        let has_quorum = state.has_quorum(PeerKind::Seed, seed_count, rules.outbound_limit);
+        let has_quorum = state.has_quorum(rules);
         *quorum_since = (has_quorum && !state.is_outvoted()).then(|| quorum_since.unwrap_or(now));
-        let accepts_minority = !rules.is_miner
-            || state.is_tip_recent
-            || state.list_supporters(PeerKind::Listed).next().is_some();
         let is_confirmed = (state.count_ready_supporters(PeerKind::Discovered) > 0
             && (has_quorum || state.is_tip_recent))
             || state.count_ready_supporters(PeerKind::Seed) >= SUFFICIENT_READY_SEED_COUNT
             || quorum_since.is_some_and(|since| timer.has_passed(since + SETTLED_DELAY))
-            || (accepts_minority
-                && timer.has_passed(*supported_since.get_or_insert(now) + rules.minority_timeout));
+            || timer.has_passed(*supported_since.get_or_insert(now) + rules.minority_timeout);
         (!is_confirmed).then_some(stage)
     }
-}
-
-/// Returns `None` if a ready peer that the node knows confirms the tip, or a quorum of the known peers was heard.
-fn check_known_peers(rules: &ReadinessRules, state: &Observation) -> Option<Stage> {
-    let is_heard = state.count_ready_supporters(PeerKind::Remembered) > 0
-        || state.has_quorum(PeerKind::Remembered, rules.known_count, rules.outbound_limit);
-    let heard_count = state.count_heard_peers(PeerKind::Remembered);
-    (rules.known_count > rules.seed_count && !is_heard)
-        .then_some(Stage::UnheardPeers { heard_count, known_count: rules.known_count })
 }
 
 #[cfg(test)]

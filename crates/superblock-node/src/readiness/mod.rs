@@ -6,6 +6,7 @@ mod audits;
 mod clock_checks;
 mod decision;
 mod heavier_chains;
+mod known_peers;
 mod known_tips;
 mod lease;
 mod monitor;

@@ -9,6 +9,7 @@ use std::{
 use superblock_wire::{PeerAddress, PublicKey};
 use tokio::{
     sync::{mpsc, watch},
+    task::JoinSet,
     time::{Instant, sleep_until},
 };
 
@@ -21,11 +22,11 @@ use super::{
     timer::Timer,
 };
 use crate::{
-    NodeConfig, NodeHandle, Snapshot,
+    NodeConfig, NodeHandle, PeerConfig, Snapshot,
     chain_service::contains_block,
     claim_audit::LocalTip,
     peer::{
-        Peer,
+        Peer, poll_peer,
         protocol::{Announcement, SyncStatus},
     },
     sync::SyncContext,
@@ -63,9 +64,13 @@ pub(crate) struct ReadinessMonitor {
     /// The peers of the list, and their keys.
     listed_peers: (Arc<Vec<PeerAddress>>, HashSet<PublicKey>),
     rules: ReadinessRules,
-    has_miner: bool,
-    /// The keys of the listed and earlier peers that the node dials at its start, without the seeds'.
-    known_keys: HashSet<PublicKey>,
+    own_key: PublicKey,
+    config: PeerConfig,
+    remembered_peers: Vec<PeerAddress>,
+    seeds: watch::Receiver<Vec<PeerAddress>>,
+    /// The running round of polls.
+    polls: JoinSet<(PeerAddress, Option<Announcement>)>,
+    finished_polls: Vec<(PeerAddress, Option<Announcement>)>,
     decision: ReadinessDecision,
     audits: ClaimAudits,
     clock_checks: ClockChecks,
@@ -87,13 +92,16 @@ impl ReadinessMonitor {
             rules: ReadinessRules {
                 minimum_work: config.network.minimum_work,
                 seed_count: 0,
-                known_count: 0,
                 outbound_limit: config.peers.outbound_limit,
                 minority_timeout: config.peers.minority_timeout,
-                is_miner: false,
+                is_miner: config.miner.is_some(),
             },
-            has_miner: config.miner.is_some(),
-            known_keys: HashSet::new(),
+            own_key: config.key_pair.public_key(),
+            config: config.peers,
+            remembered_peers: Vec::new(),
+            seeds: context.chain.handle.subscribe_seeds(),
+            polls: JoinSet::new(),
+            finished_polls: Vec::new(),
             decision: ReadinessDecision::default(),
             audits: ClaimAudits::new(context.clone(), config.peers.source_ip),
             clock_checks: ClockChecks::new(context.clone()),
@@ -101,9 +109,9 @@ impl ReadinessMonitor {
         }
     }
 
-    /// Makes a node with an old tip await the peers with `keys`, which must not be seeds, until it has been ready.
-    pub fn set_known_keys(&mut self, keys: HashSet<PublicKey>) {
-        self.known_keys = keys;
+    /// Sets the outbound peers of the node's earlier runs, before the first decision.
+    pub fn set_remembered_peers(&mut self, peers: &[PeerAddress]) {
+        self.remembered_peers = peers.to_vec();
     }
 
     /// Returns whether the node has been ready since its start.
@@ -131,6 +139,7 @@ impl ReadinessMonitor {
             () = self.context.chain.handle.progress().decision_requests.notified() => {}
             Ok(()) = self.snapshots.changed() => {}
             () = receive_event => {}
+            Some(Ok(result)) = self.polls.join_next() => self.finished_polls.push(result),
             () = sleep_until(next_deadline.unwrap_or(decision_time)), if next_deadline.is_some() => {}
         }
     }
@@ -143,11 +152,11 @@ impl ReadinessMonitor {
         let (snapshot, now) = (handle.load_snapshot(), Instant::now());
         self.timer = Timer::new(now);
         self.record_events(&snapshot, now);
-        let listed_peers = handle.peer_list().get_peers();
-        if !Arc::ptr_eq(&listed_peers, &self.listed_peers.0) {
-            self.listed_peers = (listed_peers.clone(), listed_peers.iter().map(|peer| peer.key).collect());
-        }
-        let observed_peers = Vec::from_iter(peers.iter().map(|peer| self.observe_peer(peer)));
+        self.update_known_peers();
+        self.record_polls(&snapshot, now);
+        let observed_peers = Vec::from_iter(peers.iter().map(|peer| {
+            self.observe_peer(peer.get_key(), &peer.announcement.borrow(), self.context.is_deferred(peer))
+        }));
         let clock_status = self.clock_checks.run_checks(&snapshot, peers);
         self.check_tip_work(&snapshot);
         let state = self.observe_state(
@@ -158,17 +167,17 @@ impl ReadinessMonitor {
         );
 
         self.rules.seed_count = handle.lock_seed_reports().count_seeds();
-        self.rules.known_count = self.rules.seed_count + self.known_keys.len();
-        self.rules.is_miner = self.has_miner && !problems.has_fault();
         let mut stage = self.decision.find_stage(&self.rules, &state, &mut self.timer);
         self.update_audits(&snapshot, peers, &state, stage.is_none(), now);
         handle.lock_known_tips().record_contact(stage.is_none(), state.is_dialing, now);
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
-        if problems.has_fault() {
-            self.decision.reset_conditions();
+        if state.has_fault {
+            self.decision.reset_conditions(&self.rules);
             (stage, status) = (None, SyncStatus::Behind);
         }
-        let mining_tip = self.decision.permits_mining(&state, now).then(|| snapshot.tip());
+        let mining_tip =
+            self.decision.permits_mining(&self.rules, &state, &mut self.timer).then(|| snapshot.tip());
+        self.start_polls(&state);
         chain.unready_mining_tip.send_if_modified(|old| std::mem::replace(old, mining_tip) != mining_tip);
         if let Some(stage) = stage {
             problems.report_problem(stage.get_problem(), stage);
@@ -182,6 +191,58 @@ impl ReadinessMonitor {
         problems.clear_stages_except(stage.map(|stage| stage.get_problem()));
         handle.progress().lease.extend_lease();
         (snapshot, status)
+    }
+
+    fn update_known_peers(&mut self) {
+        let listed_peers = self.context.chain.handle.peer_list().get_peers();
+        if Arc::ptr_eq(&listed_peers, &self.listed_peers.0) && matches!(self.seeds.has_changed(), Ok(false)) {
+            return;
+        }
+        self.listed_peers = (listed_peers.clone(), listed_peers.iter().map(|peer| peer.key).collect());
+        let seeds = self.seeds.borrow_and_update().clone();
+        let seed_keys = HashSet::<_>::from_iter(seeds.iter().map(|seed| seed.key));
+        let is_dialed = |peer: &&PeerAddress| {
+            peer.key != self.own_key && (self.config.is_discovery_enabled || seed_keys.contains(&peer.key))
+        };
+        // Without discovery the seeds are the voters, also at their remembered sockets.
+        let listed_peers = if self.config.is_discovery_enabled { &listed_peers[..] } else { &[] };
+        let groups = [listed_peers, &seeds, &self.remembered_peers]
+            .map(|group| Vec::from_iter(group.iter().filter(is_dialed).cloned()));
+        self.decision.known_peers.replace_peers(groups, self.rules.is_miner);
+    }
+
+    /// Records the finished polls, and connects to the peers that may have stable blocks which `snapshot` lacks.
+    fn record_polls(&mut self, snapshot: &Snapshot, now: Instant) {
+        let (tip, is_round_finished) =
+            (LocalTip::from(snapshot.prover()), self.polls.is_empty() && !self.finished_polls.is_empty());
+        let least_work =
+            if self.is_tip_recent(snapshot) { tip.get_leading_work() } else { tip.block.work + 1 };
+        for (address, announcement) in std::mem::take(&mut self.finished_polls) {
+            let Some(announcement) = announcement else { continue };
+            if announcement.tip.work >= least_work {
+                self.context.chain.handle.request_dial(&address);
+            } else if announcement.tip.work > tip.block.work {
+                continue;
+            }
+            let peer = self.observe_peer(Some(address.key), &announcement, false);
+            self.decision.known_peers.record_answer(address.key, peer, tip.block.work);
+        }
+        if is_round_finished {
+            self.decision.known_peers.finish_round(now);
+        }
+    }
+
+    fn start_polls(&mut self, state: &Observation) {
+        if !self.polls.is_empty() {
+            return;
+        }
+        for address in self.decision.known_peers.begin_round(state.is_tip_recent, &mut self.timer) {
+            let (handle, source_ip) = (self.context.chain.handle.clone(), self.config.source_ip);
+            self.polls.spawn(async move {
+                let announcement = poll_peer(&handle, &address, source_ip).await;
+                (address, announcement)
+            });
+        }
     }
 
     /// Applies the waiting events to the heavier chains, and those to the known tips.
@@ -251,23 +312,27 @@ impl ReadinessMonitor {
     }
 
     /// Also records the announcement of a seed or listed peer.
-    fn observe_peer(&self, peer: &Peer) -> PeerObservation {
-        let (handle, announcement) = (&self.context.chain.handle, peer.announcement.borrow());
-        let kind = match peer.get_key() {
+    fn observe_peer(
+        &self,
+        key: Option<PublicKey>,
+        announcement: &Announcement,
+        is_deferred: bool,
+    ) -> PeerObservation {
+        let handle = &self.context.chain.handle;
+        let kind = match key {
             None => PeerKind::Inbound,
             Some(key) if handle.lock_seed_reports().is_seed(&key) => PeerKind::Seed,
             Some(key) if self.listed_peers.1.contains(&key) => PeerKind::Listed,
-            Some(key) if self.known_keys.contains(&key) => PeerKind::Remembered,
             Some(_) => PeerKind::Discovered,
         };
-        let listed_key = peer.get_key().filter(|_| kind >= PeerKind::Listed);
-        listed_key.inspect(|key| record_announcement(handle, *key, &announcement));
+        let listed_key = key.filter(|_| kind >= PeerKind::Listed);
+        listed_key.inspect(|key| record_announcement(handle, *key, announcement));
         PeerObservation {
             kind,
             listed_key,
             claimed_work: announcement.tip.work,
             status: announcement.status,
-            is_deferred: self.context.is_deferred(peer),
+            is_deferred,
         }
     }
 
@@ -282,6 +347,8 @@ impl ReadinessMonitor {
         let kept_work = handle.lock_known_tips().kept_work.filter(|work| *work > tip_work);
         Observation {
             is_ready: snapshot.is_ready(),
+            has_fault: handle.problems().has_fault(),
+            is_tip_trusted: handle.get_trusted_tip() == Some(snapshot.tip().hash),
             tip: snapshot.prover().into(),
             is_tip_recent: self.is_tip_recent(snapshot),
             is_dialing,

@@ -65,6 +65,8 @@ define_problems! {
     Connecting as "connecting": Stage,
     /// A peer claims more work.
     CatchingUp as "catching_up": Stage,
+    /// The tip is old, and too few of the peers that the node knows have answered.
+    UnheardPeers as "unheard_peers": Stage,
     /// Too few peers confirm the tip.
     UnconfirmedTip as "unconfirmed_tip": Stage,
     /// A repair or a merge of segments waits for free disk space.

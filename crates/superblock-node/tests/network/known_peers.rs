@@ -3,11 +3,42 @@
 use std::{net::Ipv6Addr, time::Duration};
 
 use superblock_chain::MemoryChain;
-use superblock_node::{MinerConfig, Problem};
+use superblock_node::{MinerConfig, NodeConfig, Problem};
 use superblock_wire::PeerAddress;
 use tokio::time::sleep;
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
+
+const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// Asserts that `node` neither mines nor vouches for several times [`SHORT_TIMEOUT`].
+async fn assert_awaits_peers(node: &TestNode) {
+    let handle = node.node.handle();
+    let is_waiting = || handle.problems().contains(Problem::UnheardPeers);
+    wait_until("the node has decided", || node.is_ready() || is_waiting()).await;
+    sleep(10 * SHORT_TIMEOUT).await;
+    assert_eq!((node.is_ready(), handle.metrics().mined_block_count.get()), (false, 0));
+}
+
+fn enable_mining(config: &mut NodeConfig) {
+    config.miner = Some(MinerConfig { block_interval: Some(100 * TIMEOUT) });
+    config.peers.minority_timeout = SHORT_TIMEOUT;
+}
+
+/// Starts a peer that keeps its port across a restart, because no other test uses 127.0.36.`host_index`.
+async fn start_peer(chain: &MemoryChain, host_index: u8) -> TestNode {
+    let setup = NodeSetup::new(chain, &[])
+        .change_config(|config| config.listen_address = ([127, 0, 36, host_index], 0).into());
+    let mut peer = setup.start().await;
+    peer.setup.config.listen_address = peer.address().to_socket_address().unwrap();
+    peer
+}
+
+async fn assert_keeps_new_blocks(miner: &TestNode) {
+    wait_until("the miner has filled the gap", || miner.node.handle().metrics().mined_block_count.get() > 0)
+        .await;
+    assert_eq!(miner.find_transaction(&build_transaction("extension", 101)), Some(101));
+}
 
 /// Returns a chain that ended 20 hours ago, and the same with 36 more blocks.
 fn create_chains() -> (MemoryChain, MemoryChain) {
@@ -32,9 +63,44 @@ async fn miner_without_seeds_takes_the_blocks_of_a_peer_that_dials_it_before_it_
         NodeSetup::new(&old_chain, &[]).change_config(|config| config.miner = miner_config).start().await;
     sleep(Duration::from_millis(300)).await;
     ScriptedPeer::new(&chain).start_session(miner.address()).await;
-    wait_until("the miner has filled the gap", || miner.node.handle().metrics().mined_block_count.get() > 0)
-        .await;
-    assert_eq!(miner.find_transaction(&build_transaction("extension", 101)), Some(101));
+    assert_keeps_new_blocks(&miner).await;
+}
+
+#[tokio::test]
+async fn miner_that_reaches_only_an_equally_old_listed_peer_awaits_the_other() {
+    let (old_chain, chain) = create_chains();
+    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 2).await);
+    let setup =
+        NodeSetup::new(&old_chain, &[old_peer.address(), peer.address()]).change_config(enable_mining);
+    let (peer_setup, miner) = (peer.stop().await, setup.start().await);
+    assert_awaits_peers(&miner).await;
+    let _peer = peer_setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
+}
+
+#[tokio::test]
+async fn miner_without_seeds_that_reaches_nobody_awaits_an_earlier_peer() {
+    let (old_chain, chain) = create_chains();
+    let peer = start_peer(&old_chain, 3).await;
+    let setup = follow_and_stop(&old_chain, &peer).await.change_config(|config| config.network.peers.clear());
+    peer.submit_chain(&chain).await;
+    let (peer_setup, miner) = (peer.stop().await, setup.change_config(enable_mining).start().await);
+    assert_awaits_peers(&miner).await;
+    let _peer = peer_setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
+}
+
+#[tokio::test]
+async fn miner_whose_outbound_peers_are_all_old_downloads_from_a_listed_peer_that_it_has_polled() {
+    let (old_chain, chain) = create_chains();
+    let (seed, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 4).await);
+    let setup =
+        NodeSetup::new(&old_chain, &[seed.address()]).change_config(enable_mining).change_config(|config| {
+            config.relayed_peers = vec![peer.address().clone()];
+            (config.peers.outbound_limit, config.peers.rotation_interval) = (1, 100 * TIMEOUT);
+        });
+    let miner = setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
 }
 
 #[tokio::test]
@@ -47,7 +113,7 @@ async fn node_asks_a_listed_peer_that_is_no_seed() {
 }
 
 #[tokio::test]
-async fn node_without_seeds_asks_its_earlier_peers_and_starts_if_they_are_gone() {
+async fn node_without_seeds_asks_its_earlier_peers_and_needs_the_operator_if_they_are_gone() {
     let (old_chain, chain) = create_chains();
     let peer = TestNode::start(&old_chain, &[]).await;
     let setup = follow_and_stop(&old_chain, &peer).await.change_config(|config| config.network.peers.clear());
@@ -56,9 +122,15 @@ async fn node_without_seeds_asks_its_earlier_peers_and_starts_if_they_are_gone()
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
 
     peer.stop().await;
-    let setup =
-        node.stop().await.change_config(|config| config.peers.minority_timeout = Duration::from_secs(1));
-    assert_eq!(setup.start().await.wait_for_ready_tip().await, get_tip(&chain));
+    let setup = node.stop().await.change_config(|config| {
+        (config.peers.minority_timeout, config.trusted_tip) = (SHORT_TIMEOUT, Some(get_tip(&old_chain).hash));
+    });
+    let node = setup.start().await;
+    assert_awaits_peers(&node).await;
+    let (handle, hash) = (node.node.handle(), get_tip(&chain).hash);
+    assert!(handle.problems().describe_problems()[0].ends_with(&format!("set `trusted_tip` to {hash}")));
+    handle.set_trusted_tip(Some(hash));
+    assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
 }
 
 #[tokio::test]
@@ -89,8 +161,7 @@ async fn node_awaits_its_earlier_peers_once_a_corrected_clock_shows_that_its_tip
     // The first dial fails meanwhile.
     sleep(Duration::from_millis(300)).await;
     node.node.handle().clock().set_offset(0);
-    wait_until("the node has decided", || node.is_ready() || problems.contains(Problem::UnconfirmedTip))
-        .await;
+    wait_until("the node has decided", || node.is_ready() || problems.contains(Problem::UnheardPeers)).await;
     assert!(!node.is_ready(), "the node vouches for an old tip, and has heard no known peer");
 }
 
@@ -98,19 +169,15 @@ async fn node_awaits_its_earlier_peers_once_a_corrected_clock_shows_that_its_tip
 #[tokio::test]
 async fn node_with_an_old_tip_and_all_its_outbound_peers_reaches_a_seed_that_has_returned() {
     let (old_chain, chain) = create_chains();
-    // No other test takes a port of this address.
-    let seed = NodeSetup::new(&old_chain, &[])
-        .change_config(|config| config.listen_address = ([127, 0, 36, 1], 0).into());
     let other_peer =
         NodeSetup::new(&old_chain, &[]).change_config(|config| config.peers.is_discovery_enabled = false);
-    let (seed, other_peer) = (seed.start().await, other_peer.start().await);
-    let (seed_address, mut setup) = (seed.address().clone(), seed.stop().await);
+    let (seed, other_peer) = (start_peer(&old_chain, 1).await, other_peer.start().await);
+    let (seed_address, setup) = (seed.address().clone(), seed.stop().await);
     let follower = NodeSetup::new(&chain, &[&seed_address]).change_config(|config| {
         config.relayed_peers = vec![other_peer.address().clone()];
         (config.peers.outbound_limit, config.peers.rotation_interval) = (1, 100 * TIMEOUT);
     });
     let _follower = follower.start().await;
     other_peer.wait_for_chain(&chain).await;
-    setup.config.listen_address = seed_address.to_socket_address().unwrap();
     setup.start().await.wait_for_chain(&chain).await;
 }

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::Context;
 use serde::Deserialize;
+use superblock_chain::Hash;
 use superblock_net::{StoredFile, read_text_file};
 use superblock_node::{MinerConfig, NodeConfig, PeerConfig};
 use superblock_wire::{NetworkFile, PeerAddress};
@@ -62,6 +63,10 @@ pub struct Settings {
     /// Stay unready, so that wallets and load balancers turn to other nodes before maintenance.
     #[arg(long)]
     pub drain: bool,
+    /// Continue from this old tip although most known peers do not answer. If they have newer blocks, a miner can replace
+    /// those. The problem `unheard_peers` states the hash, and any other tip ignores it.
+    #[arg(long, value_name = "HASH")]
+    pub trusted_tip: Option<Hash>,
     /// The least severe level that is logged [default: RUST_LOG, or info].
     #[arg(long, value_name = "LEVEL")]
     pub log_level: Option<LogLevel>,
@@ -91,6 +96,7 @@ impl Settings {
             mine: self.mine || file.mine,
             mining_interval: self.mining_interval.or(file.mining_interval),
             drain: self.drain || file.drain,
+            trusted_tip: self.trusted_tip.or(file.trusted_tip),
             log_level: self.log_level.or(file.log_level),
             event_log: self.event_log.or(resolve_path(file.event_log)),
         })
@@ -129,6 +135,7 @@ pub fn load_config(flags: &Settings, config_path: Option<&Path>) -> anyhow::Resu
         },
         miner: settings.mine.then_some(MinerConfig { block_interval: settings.mining_interval }),
         is_draining: settings.drain,
+        trusted_tip: settings.trusted_tip,
         ..NodeConfig::new(network, data_directory)
     };
     Ok((settings, config))

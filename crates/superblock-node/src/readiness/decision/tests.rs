@@ -1,4 +1,7 @@
-use superblock_chain::{BlockReference, Hash};
+use std::ops::Range;
+
+use superblock_chain::BlockReference;
+use superblock_wire::PeerAddress;
 
 use super::*;
 use crate::{
@@ -15,7 +18,6 @@ const CLAIMED_WORK: Work = 2000;
 const RULES: ReadinessRules = ReadinessRules {
     minimum_work: 50,
     seed_count: 4,
-    known_count: 4,
     outbound_limit: 8,
     minority_timeout: Duration::from_secs(60),
     is_miner: false,
@@ -71,6 +73,9 @@ struct Simulation {
     state: Observation,
     decision: ReadinessDecision,
     has_adopted_fork: bool,
+    /// The known peers that answer polls, by the first byte of their keys.
+    polled_peers: HashMap<u8, PeerObservation>,
+    poll_count: usize,
     now: Instant,
     next_deadline: Option<Instant>,
 }
@@ -80,6 +85,8 @@ impl Simulation {
     fn new(peers: &[PeerObservation]) -> Self {
         let state = Observation {
             is_ready: false,
+            has_fault: false,
+            is_tip_trusted: false,
             tip: LocalTip { block: create_block(TIP_WORK), suffix_work: SUFFIX_WORK },
             is_tip_recent: false,
             is_dialing: false,
@@ -93,6 +100,8 @@ impl Simulation {
             state,
             decision: ReadinessDecision::default(),
             has_adopted_fork: false,
+            polled_peers: HashMap::new(),
+            poll_count: 0,
             now: Instant::now(),
             next_deadline: None,
         }
@@ -114,6 +123,15 @@ impl Simulation {
         chains.record_tip(self.state.tip, |_| self.has_adopted_fork);
         let mut timer = Timer::new(self.now);
         let stage = self.decision.find_stage(&self.rules, &self.state, &mut timer);
+        let known_peers = &mut self.decision.known_peers;
+        let addresses = known_peers.begin_round(self.state.is_tip_recent, &mut timer);
+        for address in &addresses {
+            let answer = self.polled_peers.get(&address.key.0[0]);
+            answer.inspect(|peer| known_peers.record_answer(address.key, **peer, self.state.tip.block.work));
+            known_peers.finish_round(self.now);
+            timer.next_deadline = Some(self.now);
+        }
+        self.poll_count += addresses.len();
         self.next_deadline = timer.next_deadline;
         self.state.is_ready = stage.is_none();
         stage
@@ -140,8 +158,8 @@ impl Simulation {
         })
     }
 
-    fn permits_mining(&self) -> bool {
-        self.decision.permits_mining(&self.state, self.now)
+    fn permits_mining(&mut self) -> bool {
+        self.decision.permits_mining(&self.rules, &self.state, &mut Timer::new(self.now))
     }
 }
 
@@ -296,7 +314,7 @@ fn proof_outlasts_its_peer_and_a_fault() {
     let mut node = Simulation::with_claimant(PeerKind::Seed, true);
     node.step(Some(create_audit(CLAIMED_WORK, 1500)));
     node.state.peers.pop();
-    node.decision.reset_conditions();
+    node.decision.reset_conditions(&RULES);
     assert_eq!(node.find_ready_second(), Some(PROOF_SECONDS - 1));
 }
 
@@ -422,31 +440,9 @@ fn miner_with_an_old_tip_awaits_inbound_peers_and_their_claims() {
         (false, false, vec![claimant], 0),
     ] {
         let mut node = Simulation::new(&peers);
-        (node.rules.seed_count, node.rules.known_count, node.rules.is_miner) = (0, 0, is_miner);
+        (node.rules.seed_count, node.rules.is_miner) = (0, is_miner);
         node.state.is_tip_recent = is_tip_recent;
         assert_eq!(node.find_ready_second(), Some(expected));
-    }
-}
-
-#[test]
-fn node_with_an_old_tip_awaits_the_peers_that_it_knows_once_and_for_a_bounded_time() {
-    let create_known = |index, status| create_peer(PeerKind::Remembered, index, TIP_WORK, status);
-    for (seed_count, peers, is_tip_recent, expected) in [
-        (0, vec![], false, 60),
-        (0, vec![], true, 0),
-        (0, vec![create_peer(PeerKind::Discovered, 1, TIP_WORK, SyncStatus::Ready)], false, 60),
-        (0, vec![create_known(1, SyncStatus::Ready)], false, 0),
-        (0, vec![create_known(1, SyncStatus::Settled)], false, 60),
-        (0, vec![create_known(1, SyncStatus::Settled), create_known(2, SyncStatus::Settled)], false, 0),
-        (1, vec![create_seed(1, TIP_WORK, SyncStatus::Settled)], false, 60),
-    ] {
-        let mut node = Simulation::new(&peers);
-        (node.rules.seed_count, node.state.is_tip_recent) = (seed_count, is_tip_recent);
-        assert_eq!(node.find_ready_second(), Some(expected));
-        assert_eq!(node.step(None), None);
-        node.decision.reset_conditions();
-        node.state.is_ready = false;
-        assert!(node.find_ready_second().is_some_and(|seconds| seconds <= 1));
     }
 }
 
@@ -461,17 +457,137 @@ fn seeds_that_drip_cheap_forks_in_turn_share_one_limit() {
     assert_seconds(unready_seconds, 0..TOTAL_SLOW_CLAIM_TIMEOUT.as_secs() + CLAIM_SECONDS);
 }
 
-/// A miner and its monitors may have been restored together. They become ready on the miner's word.
+impl Simulation {
+    /// Returns a node without seeds that knows `key_count` listed peers, or else remembered ones.
+    fn with_known_peers(key_count: u8, is_listed: bool, is_miner: bool) -> Self {
+        let mut node = Self::new(&[]);
+        (node.rules.seed_count, node.rules.is_miner) = (0, is_miner);
+        let mut groups = [Vec::new(), Vec::new(), Vec::new()];
+        groups[if is_listed { 0 } else { 2 }] = create_addresses(0..key_count);
+        node.decision.known_peers.replace_peers(groups, is_miner);
+        node
+    }
+
+    fn start_peers(&mut self, indexes: Range<u8>, work: Work, status: SyncStatus) {
+        self.polled_peers
+            .extend(indexes.map(|index| (index, create_peer(PeerKind::Listed, index, work, status))));
+    }
+}
+
+fn create_addresses(indexes: Range<u8>) -> Vec<PeerAddress> {
+    indexes.map(|index| PeerAddress::new(PublicKey([index; 32]), ([127, 0, 0, 1], 1).into())).collect()
+}
+
+const LISTENING_SECONDS: u64 = LISTENING_DURATION.as_secs();
+
 #[test]
-fn miner_with_an_old_tip_and_no_quorum_awaits_a_seed_or_listed_peer() {
-    for (kind, is_miner, is_tip_recent, expected) in [
-        (PeerKind::Remembered, true, false, None),
-        (PeerKind::Remembered, true, true, Some(0)),
-        (PeerKind::Remembered, false, false, Some(60)),
-        (PeerKind::Listed, true, false, Some(LISTENING_DURATION.as_secs() + 60)),
+fn old_tip_needs_most_known_peers_at_any_time_and_a_miner_awaits_the_others() {
+    for (is_miner, heard_count, expected) in [
+        (true, 0, None),
+        (true, 2, None),
+        (true, 3, Some(LISTENING_SECONDS + 60)),
+        (true, 4, Some(LISTENING_SECONDS)),
+        (false, 0, None),
+        (false, 2, None),
+        (false, 3, Some(1)),
     ] {
-        let mut node = Simulation::new(&[create_peer(kind, 1, TIP_WORK, SyncStatus::Ready)]);
-        (node.rules.is_miner, node.state.is_tip_recent) = (is_miner, is_tip_recent);
-        assert_eq!(node.find_ready_second(), expected, "{kind:?}");
+        for is_listed in [true, false] {
+            let mut node = Simulation::with_known_peers(4, is_listed, is_miner);
+            node.start_peers(0..4, TIP_WORK, SyncStatus::Behind);
+            node.start_peers(0..heard_count, TIP_WORK, SyncStatus::Settled);
+            assert_eq!(node.find_ready_second(), expected, "{is_miner}, {heard_count}, {is_listed}");
+        }
+    }
+}
+
+/// A miner and its monitors may have been restored together.
+#[test]
+fn ready_peer_replaces_the_majority_unless_the_node_is_a_miner_with_a_list() {
+    for (is_miner, is_listed, kind, expected) in [
+        (true, true, PeerKind::Seed, None),
+        (true, true, PeerKind::Discovered, None),
+        (false, true, PeerKind::Discovered, None),
+        (false, true, PeerKind::Listed, Some(1)),
+        (true, false, PeerKind::Inbound, Some(LISTENING_SECONDS + 60)),
+        (false, false, PeerKind::Discovered, Some(60)),
+    ] {
+        for status in [SyncStatus::Ready, SyncStatus::Settled] {
+            let mut node = Simulation::with_known_peers(4, is_listed, is_miner);
+            node.state.peers.push(create_peer(kind, 0, TIP_WORK, status));
+            node.start_peers(0..1, TIP_WORK, status);
+            let expected = expected.filter(|_| status == SyncStatus::Ready);
+            assert_eq!(node.find_ready_second(), expected, "{is_miner}, {is_listed}, {kind:?}");
+        }
+    }
+}
+
+#[test]
+fn remembered_peers_and_other_seeds_neither_vote_nor_block_beside_a_list() {
+    for (indexes, expected) in [(0..2, Some(LISTENING_SECONDS + 60)), (1..40, None)] {
+        let mut node = Simulation::with_known_peers(0, true, true);
+        node.decision.known_peers.replace_peers([0..2, 2..8, 8..40].map(create_addresses), true);
+        node.start_peers(indexes, TIP_WORK, SyncStatus::Ready);
+        assert_eq!(node.find_ready_second(), expected);
+    }
+}
+
+#[test]
+fn polled_claim_of_more_work_gets_its_wait_and_is_no_vote() {
+    for (claimant_count, expected) in [(1, Some(1 + CLAIM_SECONDS)), (2, None)] {
+        let mut node = Simulation::with_known_peers(4, true, false);
+        node.start_peers(0..4, TIP_WORK, SyncStatus::Settled);
+        node.start_peers(0..claimant_count, CLAIMED_WORK, SyncStatus::Ready);
+        assert_eq!(node.find_ready_second(), expected);
+    }
+}
+
+#[test]
+fn only_a_miner_polls_a_whole_large_list_and_no_ready_node_polls() {
+    for (is_miner, expected_count) in [(true, 250), (false, 32)] {
+        let mut node = Simulation::with_known_peers(250, true, is_miner);
+        node.start_peers(0..250, TIP_WORK, SyncStatus::Settled);
+        assert!(node.list_unready_seconds(|_, _| None).len() <= 5);
+        assert_eq!(node.poll_count, expected_count);
+    }
+}
+
+/// The clock of a restored machine can show the time of its backup.
+#[test]
+fn miner_that_started_with_a_recent_tip_stops_when_that_is_old_unless_it_has_heard_its_peers() {
+    for (is_miner, heard_count, unready_seconds) in [(true, 0, 600..3600), (true, 3, 0..0), (false, 0, 0..0)]
+    {
+        let mut node = Simulation::with_known_peers(4, true, is_miner);
+        node.start_peers(0..heard_count, TIP_WORK, SyncStatus::Ready);
+        let update = |seconds, node: &mut Simulation| {
+            node.state.is_tip_recent = seconds < 600;
+            node.polled_peers.retain(|_, _| seconds < 100);
+            None
+        };
+        assert_seconds(node.list_unready_seconds(update), unready_seconds);
+    }
+}
+
+#[test]
+fn only_a_miner_hears_its_peers_again_after_a_fault() {
+    for (is_miner, expected) in [(true, None), (false, Some(0))] {
+        let mut node = Simulation::with_known_peers(4, true, is_miner);
+        node.start_peers(0..4, TIP_WORK, SyncStatus::Settled);
+        assert!(node.find_ready_second().is_some());
+        node.polled_peers.clear();
+        node.decision.reset_conditions(&node.rules);
+        node.state.is_ready = false;
+        assert_eq!(node.find_ready_second(), expected);
+    }
+}
+
+#[test]
+fn stalled_distant_chain_lets_a_miner_continue_an_old_tip_only_once_it_has_heard_its_peers() {
+    let mut node = Simulation::with_known_peers(4, true, true);
+    node.state.peers.push(create_peer(PeerKind::Listed, 0, TIP_WORK, SyncStatus::Ready));
+    node.step(Some(create_headers(1500, true)));
+    for seconds in 0..3600 {
+        node.state.is_tip_trusted = seconds == 3599;
+        node.step(Some(create_blocks(501, create_chain(1500, true))));
+        assert_eq!(node.permits_mining(), node.state.is_tip_trusted, "after {seconds} s");
     }
 }
