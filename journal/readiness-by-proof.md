@@ -56,11 +56,30 @@ These were compared by argument.
 A restored miner without seeds was ready at once, filled 20 hours with cheap blocks, and outmined the 36 that it lacked (N36). It knew no peer, but two knew it.
 
 - A miner with an old tip listens for 4 s, and gives inbound claims their wait. Followers redial each second. Other nodes do not wait, because a wallet treats them as lagging peers.
-- The node saves the sockets of its last 32 outbound peers. At a start it dials those and the listed peers, and with an old tip it needs a ready one or a quorum.
+- The node saves the sockets of its last 32 outbound peers. At a start it dials those and the listed peers.
 - Only a follower with a free outbound connection redialed. Twelve that had found each other left the miner unheard, so one with an old tip and no seed now probes one each second. Redialing would make a full seed evict without end.
-- The wait ends once the node has been ready, not once it has caught up: a clock in the past, as after a power cut, made the tip recent.
-- Making those peers seeds was rejected: a network's first node, and one whose followers are gone, would never start. They get 60 s.
-- **Still possible:** a miner whose known peers all stay away for those 60 s, or whose unknown followers for 4 s, mines on its old tip. It cannot tell that from being the first node. With seeds it needs one seed or listed peer. Any outbound peer sufficed at first: a miner that was restored and cut off with two monitors replaced 36 blocks after 60 s. Two restored peers still confirm each other.
+
+That first fix gave the known peers 60 s. A miner that reached only an equally old listed peer for that long, or had no seeds and reached nobody, still replaced the blocks.
+Now no timeout replaces an answer. The node polls the peers that it knows with short connections, since 8 outbound ones cannot show a majority of 24, and dials any that has more work.
+Two majorities of the list overlap, so one answer comes from a peer that has the stable blocks, unless most peers have lost them too. A miner has no vote, because its disk is the one in doubt.
+
+| simpler rule | counterexample | now |
+|---|---|---|
+| Trust a ready peer. | It may have been cut off since before the lost blocks, run 0.4.0, or have become ready on the miner's word. | A miner with a list needs the majority. |
+| Every node needs the majority. | Of three nodes the miner dies, and a follower restarts an hour later. It would never be ready, although it could only repeat what the third already vouches for. | A ready listed peer suffices for a node that does not mine. |
+| Every node polls the whole list. | A joint start of 1,000 nodes needs a million handshakes. | A node that does not mine draws 32 voters. |
+| Every node awaits all its peers for 60 s. | One dead address delays each restart. | Only miners do. The others wait one round of 3 s. |
+| Most remembered peers must answer. | A stranger that connects once can fill that file with dead addresses. | They vote only without a list and seeds, and then any two ready peers replace their majority. One would not do: a restored follower becomes ready on the miner's word. |
+| No node counts itself. | Two of three nodes could not start without the miner. This failed the reproduction of N36 itself. | A listed node that does not mine counts itself. |
+| Any answer counts. | A peer that has the blocks but cannot deliver them yet would be a vote for the old tip. | Only an answer without more work counts. |
+| The connected peers' announcements count. | A virtual machine that resumes from a snapshot still has them. | Only polls count, and a miner forgets them after any fault or isolation. |
+| A miner with a recent tip needs no answer. | A restored machine's clock can show the time of its backup, and be corrected later. | It mines, but polls anyway, and stops if the tip becomes old first. |
+| A flag turns the rule off. | It stays in the configuration until the next restore. | `trusted_tip` names one hash. |
+
+**The price.** Of three listed nodes, a miner with an old tip needs both others. If one is dead, the operator must act.
+
+**Limits.** A miner that has lost its whole disk and has no list knows no peer, and listens only for 4 s. A key with several machines is heard if any of them answers.
+Without a list, two ready strangers suffice after 60 s, and dead visitors can hold a miner that has fewer than two live peers until the operator acts. A joint start behind health-gated names relies on the 32 remembered sockets, so a much longer list of such names needs `trusted_tip` on one node.
 
 The same file ends the deadlock of names that resolve only for ready nodes (N43), as long as the addresses stay.
 

@@ -13,7 +13,7 @@ use std::{
 use rustix::process::Signal;
 use superblock_chain::{ChainView, MemoryChain, Transaction};
 use superblock_store::{Limits, Store, StoreView, share_history};
-use superblock_testkit::branch::read_blocks;
+use superblock_testkit::{branch::read_blocks, generator::get_unix_time};
 
 use crate::{
     list_network::ListNetwork,
@@ -305,4 +305,34 @@ fn a_backup_and_a_restore_need_no_further_thread() {
             .unwrap();
         assert!(output.status.success(), "{output:?}");
     }
+}
+
+#[test]
+fn a_restored_miner_without_seeds_awaits_the_peers_of_its_backup_until_the_operator_trusts_its_tip() {
+    let workspace = Workspace::new();
+    let end_time = get_unix_time() - 20 * 3600;
+    workspace
+        .run_command(&format!("generate --blocks 4000 --end-time {end_time} --output-directory data-0"), 0);
+    copy_directory(&workspace.get_path("data-0"), &workspace.get_path("data-1"));
+    let command = "node --network data-1/network.toml --listen 127.0.0.1:0 --http 127.0.0.1:0";
+    let (peer_process, peer) = workspace.start_server(&format!("{command} --data-directory data-1"));
+    let seed = peer["peer"].as_str().unwrap();
+    let (process, _) = workspace.start_server(&format!("{command} --data-directory data-0 --peer {seed}"));
+    wait_until("the node has saved its peers", || {
+        workspace.get_path("data-0/node.known-peers").exists().then_some(())
+    });
+    workspace.run_command(BACKUP_COMMAND, 0);
+    drop((process, peer_process));
+
+    workspace.run_command("restore --backup-directory backup --data-directory restored", 0);
+    workspace.write_file("node.toml", "");
+    let (process, miner) =
+        workspace.start_server(&format!("{command} --data-directory restored --mine --config node.toml"));
+    let status = wait_until("the miner has decided", || {
+        Some(fetch_status(&miner)).filter(|status| status["reason"] != "connecting")
+    });
+    assert_eq!((&status["reason"], &status["tip"]), (&"unheard_peers".into(), &peer["tip"]));
+    workspace.write_file("node.toml", format!("trusted_tip = {}", status["tip"]["hash"]));
+    process.send_signal(Signal::HUP);
+    wait_until("the miner has mined", || (fetch_tip(&miner)? != status["tip"]).then_some(()));
 }

@@ -4,9 +4,9 @@
 //! A peer is *heard* once it answers a poll with no more work than the tip, and is not catching up. The *voters* are the listed
 //! peers, or else the seeds, or else the remembered peers. The node needs, without a time limit, one of these:
 //!
-//! - It has heard more than half of the voters.
+//! - It has heard more than half of the voters. A listed node counts itself, unless it mines.
 //! - A ready listed peer confirms the tip, which that peer vouches for anyway. This is not enough for a miner.
-//! - Any ready peer confirms it, if the voters are remembered peers. Those cost an attacker nothing, so they cannot have a veto.
+//! - Any two ready peers confirm it, if the voters are remembered peers. Those cost an attacker nothing, so they cannot have a veto.
 //! - The operator trusts the tip.
 //!
 //! From then on a miner waits `minority_timeout` for all other known peers, and any other node for one round of polls.
@@ -59,6 +59,7 @@ pub(super) struct KnownPeers {
     /// Each key of `addresses`, and whether it is a voter.
     keys: HashMap<PublicKey, bool>,
     voter_count: usize,
+    has_own_vote: bool,
     has_remembered_voters: bool,
     answers: Answers,
     /// Whether the last decision lacked answers.
@@ -66,8 +67,10 @@ pub(super) struct KnownPeers {
 }
 
 impl KnownPeers {
-    /// Sets the listed peers, the seeds and the remembered peers, none of which may have the node's key.
-    pub fn replace_peers(&mut self, groups: [Vec<PeerAddress>; 3], is_miner: bool) {
+    /// Sets the listed peers, the seeds and the remembered peers.
+    pub fn replace_peers(&mut self, mut groups: [Vec<PeerAddress>; 3], own_key: PublicKey, is_miner: bool) {
+        self.has_own_vote = !is_miner && groups[..2].iter().flatten().any(|peer| peer.key == own_key);
+        groups.iter_mut().for_each(|group| group.retain(|peer| peer.key != own_key));
         let voter_index = groups.iter().position(|group| !group.is_empty()).unwrap_or(0);
         let voters = HashSet::<_>::from_iter(groups[voter_index].iter().map(|peer| peer.key));
         let addresses =
@@ -149,9 +152,13 @@ impl KnownPeers {
         timer: &mut Timer,
     ) -> Option<Stage> {
         let answers = &mut self.answers;
-        let has_majority = 2 * answers.heard_voter_count > self.voter_count;
+        let has_majority = 2 * answers.heard_voter_count + usize::from(self.has_own_vote) > self.voter_count;
         let has_ready_peer = match self.has_remembered_voters {
-            true => state.count_ready_supporters(PeerKind::Inbound) > 0,
+            true => {
+                // One node can be both an outbound and an inbound peer.
+                let outbound_count = state.count_ready_supporters(PeerKind::Discovered);
+                outbound_count.max(state.count_ready_supporters(PeerKind::Inbound) - outbound_count) >= 2
+            }
             false => !rules.is_miner && state.count_ready_supporters(PeerKind::Listed) > 0,
         };
         answers.sufficient_since =

@@ -201,14 +201,13 @@ impl ReadinessMonitor {
         self.listed_peers = (listed_peers.clone(), listed_peers.iter().map(|peer| peer.key).collect());
         let seeds = self.seeds.borrow_and_update().clone();
         let seed_keys = HashSet::<_>::from_iter(seeds.iter().map(|seed| seed.key));
-        let is_dialed = |peer: &&PeerAddress| {
-            peer.key != self.own_key && (self.config.is_discovery_enabled || seed_keys.contains(&peer.key))
-        };
+        let is_dialed =
+            |peer: &&PeerAddress| self.config.is_discovery_enabled || seed_keys.contains(&peer.key);
         // Without discovery the seeds are the voters, also at their remembered sockets.
         let listed_peers = if self.config.is_discovery_enabled { &listed_peers[..] } else { &[] };
         let groups = [listed_peers, &seeds, &self.remembered_peers]
             .map(|group| Vec::from_iter(group.iter().filter(is_dialed).cloned()));
-        self.decision.known_peers.replace_peers(groups, self.rules.is_miner);
+        self.decision.known_peers.replace_peers(groups, self.own_key, self.rules.is_miner);
     }
 
     /// Records the finished polls, and connects to the peers that may have stable blocks which `snapshot` lacks.

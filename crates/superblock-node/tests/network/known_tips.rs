@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use superblock_chain::{ChainView, MemoryChain, Work};
 use superblock_wire::{
-    KnownTip, NetworkFile,
+    KnownTip,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Tag},
     mark_nonce,
 };
@@ -131,7 +131,7 @@ async fn ready_node_withdraws_the_tip_that_its_seed_has_not_served() {
     let (node, work) = (TestNode::start(&chain, &[&seed]).await, get_tip(&heavier).work);
     wait_for_known_work(&node, work).await;
     let handle = node.node.handle();
-    handle.peer_list().set_configured_peers(&NetworkFile::new(chain.consensus().clone()), &[]);
+    handle.set_trusted_tip(Some(get_tip(&chain).hash));
     handle.replace_seeds(Vec::new());
     wait_until("the node is ready", || handle.load_snapshot().is_ready()).await;
     assert_eq!(fetch_known_tips(&node).await, [KnownTip { work, ancestor: None }]);

@@ -464,7 +464,7 @@ impl Simulation {
         (node.rules.seed_count, node.rules.is_miner) = (0, is_miner);
         let mut groups = [Vec::new(), Vec::new(), Vec::new()];
         groups[if is_listed { 0 } else { 2 }] = create_addresses(0..key_count);
-        node.decision.known_peers.replace_peers(groups, is_miner);
+        node.decision.known_peers.replace_peers(groups, OWN_KEY, is_miner);
         node
     }
 
@@ -478,6 +478,7 @@ fn create_addresses(indexes: Range<u8>) -> Vec<PeerAddress> {
     indexes.map(|index| PeerAddress::new(PublicKey([index; 32]), ([127, 0, 0, 1], 1).into())).collect()
 }
 
+const OWN_KEY: PublicKey = PublicKey([255; 32]);
 const LISTENING_SECONDS: u64 = LISTENING_DURATION.as_secs();
 
 #[test]
@@ -502,7 +503,7 @@ fn old_tip_needs_most_known_peers_at_any_time_and_a_miner_awaits_the_others() {
 
 /// A miner and its monitors may have been restored together.
 #[test]
-fn ready_peer_replaces_the_majority_unless_the_node_is_a_miner_with_a_list() {
+fn ready_peers_replace_the_majority_unless_the_node_is_a_miner_with_a_list() {
     for (is_miner, is_listed, kind, expected) in [
         (true, true, PeerKind::Seed, None),
         (true, true, PeerKind::Discovered, None),
@@ -513,7 +514,7 @@ fn ready_peer_replaces_the_majority_unless_the_node_is_a_miner_with_a_list() {
     ] {
         for status in [SyncStatus::Ready, SyncStatus::Settled] {
             let mut node = Simulation::with_known_peers(4, is_listed, is_miner);
-            node.state.peers.push(create_peer(kind, 0, TIP_WORK, status));
+            node.state.peers = vec![create_peer(kind, 0, TIP_WORK, status); if is_listed { 1 } else { 2 }];
             node.start_peers(0..1, TIP_WORK, status);
             let expected = expected.filter(|_| status == SyncStatus::Ready);
             assert_eq!(node.find_ready_second(), expected, "{is_miner}, {is_listed}, {kind:?}");
@@ -522,10 +523,25 @@ fn ready_peer_replaces_the_majority_unless_the_node_is_a_miner_with_a_list() {
 }
 
 #[test]
+fn one_equally_old_peer_of_two_suffices_only_for_a_listed_node_that_does_not_mine() {
+    for (group_index, is_miner, expected) in [(0, false, Some(1)), (0, true, None), (2, true, None)] {
+        let (mut node, mut groups) =
+            (Simulation::with_known_peers(0, true, is_miner), <[Vec<_>; 3]>::default());
+        groups[group_index] = create_addresses(0..3);
+        node.decision.known_peers.replace_peers(groups, PublicKey([2; 32]), is_miner);
+        node.start_peers(0..1, TIP_WORK, SyncStatus::Settled);
+        node.state.peers = [PeerKind::Inbound, PeerKind::Discovered]
+            .map(|kind| create_peer(kind, 0, TIP_WORK, SyncStatus::Ready))
+            .into();
+        assert_eq!(node.find_ready_second(), expected);
+    }
+}
+
+#[test]
 fn remembered_peers_and_other_seeds_neither_vote_nor_block_beside_a_list() {
     for (indexes, expected) in [(0..2, Some(LISTENING_SECONDS + 60)), (1..40, None)] {
         let mut node = Simulation::with_known_peers(0, true, true);
-        node.decision.known_peers.replace_peers([0..2, 2..8, 8..40].map(create_addresses), true);
+        node.decision.known_peers.replace_peers([0..2, 2..8, 8..40].map(create_addresses), OWN_KEY, true);
         node.start_peers(indexes, TIP_WORK, SyncStatus::Ready);
         assert_eq!(node.find_ready_second(), expected);
     }

@@ -333,6 +333,7 @@ mod tests {
         let stale_pool = SocketPool::new(Some([127, 0, 0, 2].into()), 1);
         machine.get_or_open_socket().unwrap();
         machine.replace_socket(stale_pool.connect_socket(machine.address, None).unwrap());
+        assert_eq!(receive_source(&machine, &receiver).await.ip(), std::net::Ipv4Addr::new(127, 0, 0, 2));
         (0..MAXIMUM_TIMEOUT_COUNT).for_each(|_| machine.record_timeout());
         let source = receive_source(&machine, &receiver).await;
         assert_eq!(source.ip(), machine.address.ip());
