@@ -75,6 +75,7 @@ tests:
       - { series: 'superblock_kernel_dropped_datagrams_total{instance="kernel"}', values: 0+600x40 }
       - { series: 'superblock_problem_reports_total{instance="paused",code="chain_stalled"}', values: 0x30 1x10 }
       - { series: 'superblock_kernel_dropped_connections_total{instance="backlog"}', values: 0+600x40 }
+      - { series: 'superblock_admission_wait_seconds{instance="queue"}', values: 10x40 }
       - { series: 'superblock_disk_waits_total{instance="disk"}', values: 0+600x40 }
       - { series: 'superblock_unsegmented_replies_total{instance="route"}', values: 0+9000x40 }
       - { series: 'superblock_pool_shared_bytes{instance="pool"}', values: 95x40 }
@@ -104,6 +105,7 @@ tests:
           - { labels: '{alertname="SuperblockOverloaded",instance="tcp"}', value: 1 }
           - { labels: '{alertname="SuperblockOverloaded",instance="kernel"}', value: 1 }
           - { labels: '{alertname="SuperblockPastFault",instance="paused"}', value: 1 }
+          - { labels: '{alertname="SuperblockWalletsWait",instance="queue"}', value: 1 }
           - { labels: '{alertname="SuperblockWaitsForDisk",instance="disk"}', value: 1 }
           - { labels: '{alertname="SuperblockNoSegmentationOffload",instance="route"}', value: 1 }
           - { labels: '{alertname="SuperblockPoolFull",instance="pool"}', value: 1 }

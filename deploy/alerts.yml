@@ -70,6 +70,13 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} drops requests: it is flooded, or needs more cores or a replica." }
 
+      # A flooding source waits longest, so a flood fires this too.
+      - alert: SuperblockWalletsWait
+        expr: avg_over_time(superblock_admission_wait_seconds[5m]) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} makes wallets wait: it is flooded, or the network needs more cores or listed nodes." }
+
       - alert: SuperblockWaitsForDisk
         expr: rate(superblock_disk_waits_total[5m]) > 1
         for: 30m

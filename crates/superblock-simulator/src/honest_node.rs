@@ -21,7 +21,11 @@ use superblock_wire::{
 use super::{FOREVER, PeerContext, SimulatedPeer};
 
 /// The source of the client's datagrams, to which cookies are bound.
-const CLIENT_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1));
+pub(super) const CLIENT_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1));
+
+pub(super) fn create_cookie_secret(restart_count: usize) -> [u8; 16] {
+    [restart_count as u8; 16]
+}
 
 /// The tips that a node serves at one time: its last 2k blocks and a retained snapshot.
 struct ServedTips {
@@ -73,7 +77,7 @@ impl SimulatedPeer {
                 let responder = DatagramResponder::new(
                     genesis,
                     context.key_pair.clone(),
-                    [context.restart_count as u8; 16],
+                    create_cookie_secret(context.restart_count),
                 );
                 let replies = responder.respond_to_datagram(&source, context.now, CLIENT_ADDRESS, datagram);
                 replies.into_iter().map(Action::Send).collect()

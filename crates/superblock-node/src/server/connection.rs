@@ -7,10 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use superblock_admission::{CONNECTION_PACKETS, Traffic};
 use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_net::transport::{ByteCounter, Connection, EncryptedRequest, TransportError};
 use superblock_wire::{
-    MAXIMUM_MONITOR_COUNT, MAXIMUM_PEER_LIST_BYTES, RespondError, StreamResponder, build_unknown_tip,
+    EntryStatus, MAXIMUM_MONITOR_COUNT, MAXIMUM_PEER_LIST_BYTES, RespondError, StreamHello, StreamResponder,
+    build_unknown_tip,
     datagram::Subject,
     encode_responses,
     message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, Response, SendRefusal, decode, encode},
@@ -23,7 +25,7 @@ use super::{
     Server,
     connection_table::{ConnectionSlot, get_source},
     metrics::{Event, Refusal},
-    scheduler::{Admission, end_job, start_job_after},
+    scheduler::{Promotion, end_job, start_job_after},
     source::NodeSource,
     source_filter::detach_filter,
 };
@@ -36,6 +38,8 @@ use crate::{
 
 /// The responses to a batch are written together until they have this many bytes.
 const WRITE_LENGTH: usize = 16 << 10;
+/// The usual payload of a TCP segment.
+const SEGMENT_BYTES: usize = 1400;
 /// A job answers no further request of a batch after this time.
 const JOB_DURATION: Duration = Duration::from_micros(250);
 
@@ -83,7 +87,7 @@ impl CloseReason {
 /// Serves a connection under the scheduler.
 pub(super) async fn serve(server: Arc<Server>, stream: TcpStream, slot: ConnectionSlot) {
     let source = get_source(slot.remote_address());
-    let create_future = |admission| serve_and_report(server.clone(), stream, slot, admission);
+    let create_future = |promotion| serve_and_report(server.clone(), stream, slot, promotion);
     if !server.scheduler.run_connection(source, create_future).await {
         server.metrics.record_refusal(Refusal::Overload);
     }
@@ -93,9 +97,9 @@ async fn serve_and_report(
     server: Arc<Server>,
     stream: TcpStream,
     mut slot: ConnectionSlot,
-    admission: Admission,
+    promotion: Promotion,
 ) {
-    let Err(reason) = serve_connection(&server, stream, &mut slot, admission).await else { return };
+    let Err(reason) = serve_connection(&server, stream, &mut slot, promotion).await else { return };
     if let CloseReason::Respond(RespondError::Read(error)) = &reason {
         server.node.report_read_error(error);
     }
@@ -105,12 +109,12 @@ async fn serve_and_report(
     }
 }
 
-/// Returns `Ok` only after a hand-over to the peer network.
+/// Returns `Ok` only after a wait, or a hand-over to the peer network.
 async fn serve_connection(
     server: &Arc<Server>,
     stream: TcpStream,
     slot: &mut ConnectionSlot,
-    admission: Admission,
+    promotion: Promotion,
 ) -> Result<(), CloseReason> {
     // Each connection would otherwise keep one version of its listener's filter in the kernel's memory.
     detach_filter((&stream).into());
@@ -121,7 +125,7 @@ async fn serve_connection(
         .map_err(|_| CloseReason::ReadTimeout(limits.idle_timeout))??;
     let start_time = Instant::now();
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair).await?;
-    admission.admit_connection().await;
+    promotion.promote_connection().await;
     let request = decode(&{ message })?;
     if request == Request::JoinPeerNetwork {
         let connection = timeout(limits.write_timeout, incoming.respond(&[[]]))
@@ -134,6 +138,18 @@ async fn serve_connection(
     }
 
     server.metrics.clients().record_connection(slot.remote_address().ip(), &request);
+    server.admission.record_traffic(Traffic::Ungated, CONNECTION_PACKETS);
+    // The key exchange is most of what a wallet without a hello costs, and closing its connection would only make it repeat that.
+    let ticket = StreamHello::find_in_request(&request)
+        .map(|hello| server.admission.admit_connection(slot.remote_address(), hello));
+    if let Some(ticket) = ticket.filter(|ticket| ticket.wait_ms > 0) {
+        let response = Response::Wait(EntryStatus::build(&NodeSource::load(server), ticket));
+        timeout(limits.write_timeout, incoming.respond(&[encode(&response)]))
+            .await
+            .map_err(|_| CloseReason::WriteTimeout(limits.write_timeout))??;
+        return Ok(());
+    }
+    let traffic = if ticket.is_some() { Traffic::Other } else { Traffic::Ungated };
     let mut session = Session {
         server,
         source: get_source(slot.remote_address()),
@@ -142,12 +158,15 @@ async fn serve_connection(
         received_at: start_time,
         request_count: 0,
     };
+    session.responder.ticket = ticket.unwrap_or_default();
     let (mut connection, mut frames) = incoming.encrypt_responses(&session.answer_request(request).await?)?;
     server.metrics.record_served_connection();
     let mut response_byte_count = 0;
     loop {
         response_byte_count += frames.len();
         server.metrics.record_response_bytes(frames.len());
+        // A request, the segments of its responses, and half as many acknowledgements.
+        server.admission.record_traffic(traffic, 2 + 3 * frames.len() / (2 * SEGMENT_BYTES));
         slot.record_activity(frames.len());
         timeout(limits.write_timeout, connection.writer.write_frames(&frames))
             .await

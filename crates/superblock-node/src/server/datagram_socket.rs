@@ -14,7 +14,7 @@ use cpu_time::ThreadTime;
 use parking_lot::Mutex;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
-use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
+use superblock_wire::{Ticket, datagram::MAXIMUM_DATAGRAM_SIZE};
 use tokio::{io::Interest, net::UdpSocket};
 
 use super::{ServerMetrics, metrics::Event, subnets::LocalSubnets};
@@ -104,6 +104,10 @@ pub(super) struct ReplyPath {
     pub client: SocketAddr,
     pub local_ip: Option<IpAddr>,
     pub accepts_overload_mark: bool,
+    /// Whether a listed monitor has authenticated the request.
+    pub is_monitor: bool,
+    /// The reply to a request that the gate has deferred.
+    pub ticket: Option<Ticket>,
 }
 
 impl ReplyPath {
@@ -113,7 +117,7 @@ impl ReplyPath {
     }
 
     pub(super) fn new(client: SocketAddr, local_ip: Option<IpAddr>) -> Self {
-        Self { client, local_ip, accepts_overload_mark: false }
+        Self { client, local_ip, accepts_overload_mark: false, is_monitor: false, ticket: None }
     }
 }
 

@@ -2,15 +2,17 @@
 
 use std::{
     cell::Cell,
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use superblock_admission::{Decision, Traffic};
 use superblock_wire::{
-    Request,
+    EntryStatus, Request, Ticket,
     datagram::{
-        DatagramReply, DatagramRequest, DatagramResponder, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest,
-        Subject, is_query_request, set_overload_mark, split_body,
+        DatagramReply, DatagramRequest, DatagramResponder, LOSS_BIT, MAXIMUM_BODY_LENGTH,
+        MAXIMUM_DATAGRAM_SIZE, PeerRequest, Subject, is_query_request, set_overload_mark, split_body,
     },
 };
 
@@ -45,8 +47,12 @@ pub(super) struct DatagramService {
 
 impl DatagramService {
     pub(super) fn new(server: Arc<Server>, socket: DatagramSocket) -> Self {
-        let responder = DatagramResponder::new(server.genesis_hash, server.key_pair.clone(), rand::random());
-        let start_time = Instant::now();
+        let responder = DatagramResponder::new(
+            server.genesis_hash,
+            server.key_pair.clone(),
+            server.admission.cookie_key.0,
+        );
+        let start_time = server.admission.start_time;
         let links = InboundLinks { server: server.clone(), responder: responder.clone(), start_time };
         Self { server, socket, responder, start_time, links, repeat_counter: RepeatCounter::default() }
     }
@@ -55,62 +61,85 @@ impl DatagramService {
     pub(super) fn receive_datagrams(&self, now: Instant) -> bool {
         let (mut datagram_count, mut has_unread) = (0, true);
         while has_unread && datagram_count < DATAGRAMS_PER_TURN {
-            let (mut requests, monitor) = (Vec::new(), &self.server.scheduler.overload_monitor);
+            let (mut requests, first_count) = (Vec::new(), datagram_count);
             has_unread = self.socket.receive_batch(|datagram, path| {
-                datagram_count += 1;
-                if self.links.open_link(&self.socket, datagram, path).is_some() {
-                    return;
-                }
-                let source = get_source(path.client);
-                let Some((mut request, flags)) = DatagramRequest::decode_with_flags(datagram) else {
-                    self.server.socket_load.record_invalid(source, datagram);
-                    return self.server.metrics.record_datagrams(DatagramOutcome::Invalid, 1);
-                };
-                if matches!(request, DatagramRequest::Claim { .. }) && PeerRequest::decode(datagram).is_some()
-                {
-                    self.server.metrics.clients().exclude_session(
-                        path.client,
-                        request.get_tag().session,
-                        now,
-                    );
-                }
-                // The kernel's filter reads only this bit.
-                if request.get_cookie().is_none() && datagram.last().is_some_and(|byte| byte & LOSS_BIT != 0)
-                {
-                    self.server.socket_load.record_priority_claim(source);
-                }
-                let is_valid =
-                    |cookie| self.responder.verify_cookie(cookie, path.client, now - self.start_time);
-                let class = match &request {
-                    DatagramRequest::Claim { nonce, .. }
-                        if self.repeat_counter.record_request(source, nonce) =>
-                    {
-                        Class::RepeatedClaim
+                match self.links.open_link(&self.socket, datagram, path) {
+                    Some(()) => {}
+                    None => {
+                        datagram_count += 1;
+                        requests.extend(self.classify_datagram(now, datagram, path));
                     }
-                    DatagramRequest::Complaint { .. } if !self.server.node.monitor().is_active() => {
-                        self.server.socket_load.record_invalid(source, datagram);
-                        return self.server.metrics.record_datagrams(DatagramOutcome::Invalid, 1);
-                    }
-                    _ if request.get_cookie().is_some_and(is_valid) => Class::Admitted,
-                    _ => Class::Claim,
-                };
-                if class == Class::Claim && request.get_cookie().is_some() {
-                    self.server.socket_load.record_invalid(source, datagram);
                 }
-                // A decoded request can be 24 times as large as its datagram, so one without a body is not kept.
-                if let DatagramRequest::Query { request, .. } = &mut request
-                    && (class == Class::Claim || !is_query_request(request))
-                {
-                    *request = Request::Claim;
-                }
-                monitor.record_request(now, source, class == Class::Admitted, flags.follows_loss);
-                let path = ReplyPath { accepts_overload_mark: flags.accepts_overload_mark, ..path };
-                requests.push((class, source, (request, path)));
             });
+            // A request that is served counts with its replies.
+            let is_served = |(class, _, (_, path)): &&(_, _, Datagram)| {
+                *class == Class::Admitted && path.ticket.is_none()
+            };
+            let ungated_count = datagram_count - first_count - requests.iter().filter(is_served).count();
+            self.server.admission.record_traffic(Traffic::Ungated, ungated_count);
             self.server.scheduler.queue_datagrams(requests, now);
         }
         self.links.record_turn(&self.socket, datagram_count);
         has_unread
+    }
+
+    /// Returns the job for `datagram`, unless it gets no reply.
+    fn classify_datagram(
+        &self,
+        now: Instant,
+        datagram: &[u8],
+        mut path: ReplyPath,
+    ) -> Option<(Class, IpAddr, Datagram)> {
+        let (server, source) = (&*self.server, get_source(path.client));
+        let reject_datagram = |outcome| {
+            server.socket_load.record_invalid(source, datagram);
+            server.metrics.record_datagrams(outcome, 1);
+            None
+        };
+        let Some((mut request, flags)) = DatagramRequest::decode_with_flags(datagram) else {
+            return reject_datagram(DatagramOutcome::Invalid);
+        };
+        path.accepts_overload_mark = flags.accepts_overload_mark;
+        // The kernel's filter reads only this bit.
+        if request.get_cookie().is_none() && datagram.last().is_some_and(|byte| byte & LOSS_BIT != 0) {
+            server.socket_load.record_priority_claim(source);
+        }
+        let class = match &request {
+            DatagramRequest::Claim { tag, nonce, .. } => {
+                if let Some(request) = PeerRequest::decode(datagram) {
+                    server.metrics.clients().exclude_session(path.client, tag.session, now);
+                    path.is_monitor = server.relay.is_from_monitor(server, &request);
+                }
+                if self.repeat_counter.record_request(source, nonce) {
+                    Class::RepeatedClaim
+                } else {
+                    Class::Claim
+                }
+            }
+            DatagramRequest::Complaint { .. } if !server.node.monitor().is_active() => {
+                return reject_datagram(DatagramOutcome::Invalid);
+            }
+            _ if request.get_cookie().is_none() => Class::Claim,
+            _ => match server.admission.admit_datagram(now, path.client, &request, flags) {
+                Decision::Serve => Class::Admitted,
+                Decision::Wait(ticket) => {
+                    path.ticket = Some(ticket);
+                    Class::Admitted
+                }
+                Decision::Drop => return reject_datagram(DatagramOutcome::Deferred),
+                Decision::Invalid => {
+                    server.socket_load.record_invalid(source, datagram);
+                    Class::Claim
+                }
+            },
+        };
+        // A decoded request can be 24 times as large as its datagram, so one without a body is not kept.
+        if let DatagramRequest::Query { request, .. } = &mut request
+            && (class == Class::Claim || !is_query_request(request))
+        {
+            *request = Request::Claim;
+        }
+        Some((class, source, (request, path)))
     }
 
     /// Returns the expected CPU time of sending its replies.
@@ -126,11 +155,47 @@ impl DatagramService {
         let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
             .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
         self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
+        self.server
+            .admission
+            .record_traffic(Traffic::Other, 1 + datagrams.len().div_ceil(MAXIMUM_DATAGRAM_SIZE));
         self.socket.queue_datagrams(&datagrams, path)
+    }
+
+    fn send_wait(&self, request: &DatagramRequest, ticket: Ticket, path: ReplyPath) -> Duration {
+        let datagram = DatagramReply::Wait { tag: request.get_tag(), ticket }.encode();
+        self.server.metrics.record_datagrams(DatagramOutcome::Wait, 1);
+        self.server.metrics.record_events(Event::DatagramBytes, datagram.len());
+        self.server.admission.record_traffic(Traffic::Ungated, 1);
+        self.socket.queue_datagrams(&datagram, path)
+    }
+
+    /// Answers the hellos among `datagrams`, and removes them.
+    fn answer_hellos(&self, source: &NodeSource, now: Instant, datagrams: &mut Vec<Datagram>) -> Duration {
+        let (server, mut cost, mut status) = (&*self.server, Duration::ZERO, None);
+        datagrams.retain(|(request, path)| {
+            let DatagramRequest::Hello { tag, wait_limit_ms, .. } = *request else { return true };
+            let Some(ticket) = server.admission.answer_hello(now, path.client, wait_limit_ms) else {
+                server.metrics.record_datagrams(DatagramOutcome::Deferred, 1);
+                return false;
+            };
+            let status =
+                EntryStatus { ticket, ..*status.get_or_insert_with(|| EntryStatus::build(source, ticket)) };
+            let datagram = DatagramReply::Hello { tag, status }.encode();
+            server.metrics.clients().record_datagram(path.client, tag.session, now);
+            server.metrics.record_datagrams(DatagramOutcome::Hello, 1);
+            server.metrics.record_events(Event::DatagramBytes, datagram.len());
+            server.admission.record_traffic(Traffic::Ungated, 1);
+            cost += self.socket.queue_unverified_datagrams(&datagram, *path);
+            false
+        });
+        cost
     }
 
     fn answer_datagrams(&self, class: Class, mut datagrams: Vec<Datagram>) -> Duration {
         // An admitted job is one datagram with a valid cookie.
+        if let [(ref request, path @ ReplyPath { ticket: Some(ticket), .. })] = datagrams[..] {
+            return self.send_wait(request, ticket, path);
+        }
         let is_relayed = |(request, _): &mut Datagram| {
             class == Class::Admitted
                 && matches!(request, DatagramRequest::Relay { .. } | DatagramRequest::Attest { .. })
@@ -149,8 +214,10 @@ impl DatagramService {
         Duration::ZERO
     }
 
-    fn send_replies(&self, class: Class, datagrams: Vec<Datagram>) -> Duration {
-        let (source, metrics) = (NodeSource::load(&self.server), &self.server.metrics);
+    fn send_replies(&self, class: Class, mut datagrams: Vec<Datagram>) -> Duration {
+        let (source, metrics, now) = (NodeSource::load(&self.server), &self.server.metrics, Instant::now());
+        let (admission, mut cost) =
+            (&self.server.admission, self.answer_hellos(&source, now, &mut datagrams));
         // With a backlog, no update is built for a stripe: its client can ask for that with its cookie.
         let builds_stripes = Class::CLAIMS.contains(&class) && !self.server.scheduler.has_job(&Class::CLAIMS);
         for (request, path) in &datagrams {
@@ -181,19 +248,27 @@ impl DatagramService {
         metrics.record_events(Event::Signature, has_claim.into());
         // The replies to one request leave in one write.
         let (mut bytes, mut current_index) = (REPLY_BUFFER.take(), None);
-        let mut cost = Duration::ZERO;
         let mut send_replies = |bytes: &mut Vec<u8>, index: Option<usize>| {
             metrics.record_events(Event::DatagramBytes, bytes.len());
-            cost += index.map_or(Duration::ZERO, |index| match class {
-                Class::Admitted => self.socket.queue_datagrams(bytes, paths[index]),
-                _ => self.socket.queue_unverified_datagrams(bytes, paths[index]),
+            let packet_count = bytes.len().div_ceil(MAXIMUM_DATAGRAM_SIZE);
+            cost += index.map_or(Duration::ZERO, |index| {
+                if class != Class::Admitted {
+                    admission.record_traffic(Traffic::Ungated, packet_count);
+                    return self.socket.queue_unverified_datagrams(bytes, paths[index]);
+                }
+                let is_query = matches!(requests[index].1, DatagramRequest::Query { .. });
+                admission
+                    .record_traffic(if is_query { Traffic::Query } else { Traffic::Data }, 1 + packet_count);
+                self.socket.queue_datagrams(bytes, paths[index])
             });
             bytes.clear();
         };
-        let now = Instant::now();
-        let is_overloaded =
-            |client| self.server.scheduler.overload_monitor.is_overloaded(now, get_source(client));
-        self.responder.respond(&source, now - self.start_time, &requests, |index, reply| {
+        self.responder.respond(&source, now - self.start_time, &requests, |index, mut reply| {
+            if paths[index].is_monitor
+                && let DatagramReply::Claim { cookie, .. } = &mut reply
+            {
+                *cookie = admission.create_monitor_cookie(now, paths[index].client);
+            }
             let is_first = current_index != Some(index);
             if is_first {
                 send_replies(&mut bytes, current_index.replace(index));
@@ -204,7 +279,9 @@ impl DatagramService {
             }
             let outcome = match reply {
                 DatagramReply::Claim { stripe, .. } => {
-                    if paths[index].accepts_overload_mark && is_overloaded(paths[index].client) {
+                    if paths[index].accepts_overload_mark
+                        && admission.has_overload_mark(now, paths[index].client)
+                    {
                         set_overload_mark(&mut bytes);
                         metrics.record_events(Event::OverloadMark, 1);
                     }
@@ -217,15 +294,11 @@ impl DatagramService {
                     metrics.clients().record_datagram(*client, request.get_tag().session, now);
                     DatagramOutcome::Claim
                 }
-                DatagramReply::Hello { tag, .. } => {
-                    metrics.clients().record_datagram(requests[index].0, tag.session, now);
-                    DatagramOutcome::Hello
-                }
+                DatagramReply::Hello { .. } => DatagramOutcome::Hello,
+                DatagramReply::Wait { .. } => DatagramOutcome::Wait,
                 DatagramReply::Attestation { .. } => DatagramOutcome::Attestation,
                 DatagramReply::Data { .. } => DatagramOutcome::Data,
-                DatagramReply::Unavailable { .. } | DatagramReply::Wait { .. } => {
-                    DatagramOutcome::Unavailable
-                }
+                DatagramReply::Unavailable { .. } => DatagramOutcome::Unavailable,
             };
             metrics.record_datagrams(outcome, 1);
         });

@@ -16,6 +16,7 @@ use superblock_wire::Request;
 
 use super::{
     ListStatus,
+    admission_metrics::AdmissionMetrics,
     client_counter::ClientCounter,
     connection_table::TableMetrics,
     relay::{Directory, RelayMetrics},
@@ -50,11 +51,25 @@ pub(super) enum DatagramOutcome {
     Hello,
     Attestation,
     Complaint,
+    Wait,
+    /// Not admitted, and not answered: a hello whose limit the wait exceeds, or a request that accepts no wait.
+    Deferred,
 }
 
 /// In the order of the variants of [`DatagramOutcome`].
-const DATAGRAM_LABELS: [&str; 9] =
-    ["claim", "data", "unavailable", "dropped", "invalid", "relay", "hello", "attestation", "complaint"];
+const DATAGRAM_LABELS: [&str; 11] = [
+    "claim",
+    "data",
+    "unavailable",
+    "dropped",
+    "invalid",
+    "relay",
+    "hello",
+    "attestation",
+    "complaint",
+    "wait",
+    "deferred",
+];
 
 /// What the server counts besides datagrams and connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,6 +143,8 @@ pub(crate) struct RequestCounts {
     /// Dropped datagrams, and connections that were closed for overload or evicted.
     pub refused_count: u64,
     pub kernel_drop_count: u64,
+    /// Replies with a wait.
+    pub ticket_count: u64,
 }
 
 impl RequestCounts {
@@ -152,6 +169,7 @@ impl Sub for RequestCounts {
             connection_count: self.connection_count - earlier.connection_count,
             refused_count: self.refused_count - earlier.refused_count,
             kernel_drop_count: self.kernel_drop_count - earlier.kernel_drop_count,
+            ticket_count: self.ticket_count - earlier.ticket_count,
         }
     }
 }
@@ -163,6 +181,7 @@ pub struct ServerMetrics(Arc<Metrics>);
 struct Metrics {
     table: TableMetrics,
     relay: RelayMetrics,
+    admission: AdmissionMetrics,
     clients: ClientCounter,
     directory: Mutex<Weak<Directory>>,
     is_listed: Gauge,
@@ -199,6 +218,7 @@ impl Default for ServerMetrics {
             event_counters: Default::default(),
             table,
             relay: RelayMetrics::default(),
+            admission: AdmissionMetrics::default(),
             clients: ClientCounter::default(),
             directory: Mutex::default(),
             is_listed: Gauge::default(),
@@ -227,6 +247,7 @@ impl ServerMetrics {
             registry.register(name, help, counter.clone());
         }
         self.0.relay.register(registry);
+        self.0.admission.register(registry);
         registry.register("clients", "Calls of wallets", self.0.clients.client_count.clone());
         registry.register(
             "listed",
@@ -279,6 +300,7 @@ impl ServerMetrics {
                 .map(count_datagrams)
                 .iter()
                 .sum(),
+            ticket_count: self.0.admission.count_tickets(),
             relay_count: count_datagrams(DatagramOutcome::Relay),
             data_count: count_datagrams(DatagramOutcome::Data)
                 + count_datagrams(DatagramOutcome::Unavailable),
@@ -306,6 +328,10 @@ impl ServerMetrics {
     pub(super) fn record_directory(&self, directory: &Arc<Directory>) {
         self.0.is_listed.set(directory.local_role.is_some().into());
         *self.0.directory.lock() = Arc::downgrade(directory);
+    }
+
+    pub(crate) fn admission(&self) -> &AdmissionMetrics {
+        &self.0.admission
     }
 
     pub(super) fn clients(&self) -> &ClientCounter {

@@ -3,9 +3,12 @@
 //! Under overload, no kind of work starves another:
 //!
 //! - The server has threads of its own, so the chain, block relay and the watchdog never wait behind a client.
+//! - The gate admits as many wallets as the node can serve, and gives the others a time to return.
 //! - On those threads, one scheduler orders all requests by class and source address.
 //! - The connection table bounds connections and unsent bytes.
 
+mod admission;
+mod admission_metrics;
 mod cache;
 mod cached_view;
 mod client_counter;
@@ -19,8 +22,6 @@ mod metrics;
 mod monitor;
 #[cfg(target_os = "linux")]
 mod netlink;
-mod overload;
-mod overload_monitor;
 mod relay;
 mod repeat_counter;
 mod scheduler;
@@ -39,7 +40,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use overload::OverloadDetector;
 use superblock_chain::{ChainView, Hash};
 use superblock_wire::KeyPair;
 use tokio::{
@@ -49,6 +49,7 @@ use tokio::{
 };
 
 use self::{
+    admission::Admission,
     connection_table::{ConnectionTable, get_source},
     datagrams::DatagramService,
     relay::Relay,
@@ -86,6 +87,7 @@ struct Server {
     node_runtime: Handle,
     metrics: ServerMetrics,
     limits: ServerLimits,
+    admission: Arc<Admission>,
     scheduler: Arc<Scheduler>,
     starvation: StarvationMonitor,
     socket_load: SocketLoad,
@@ -109,12 +111,14 @@ pub fn start(
 ) -> std::io::Result<impl Future<Output = ()>> {
     let connection_limit = fit_client_count(limits.connection_count);
     let table = ConnectionTable::new(connection_limit, limits.unsent_byte_count, metrics.table().clone());
+    let admission = Admission::new(metrics.clone());
     let server = Arc::new(Server {
         genesis_hash: node.load_snapshot().view().consensus().genesis().hash,
         key_pair,
         node,
         node_runtime: Handle::current(),
-        scheduler: Scheduler::new(limits, metrics.clone()),
+        scheduler: Scheduler::new(limits, metrics.clone(), admission.clone()),
+        admission,
         metrics,
         limits,
         starvation: StarvationMonitor::default(),
@@ -171,6 +175,7 @@ fn spawn_tasks(
     tasks.spawn(monitor_task);
     tasks.spawn(relay::start_batches(server.clone()));
     tasks.spawn(filter_task);
+    tasks.spawn(server.admission.clone().adapt_rate());
     tasks.spawn(run_monitor(
         server.node.clone(),
         server.key_pair.public_key(),

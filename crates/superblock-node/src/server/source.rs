@@ -114,6 +114,10 @@ impl TipSource for NodeSource {
         self.server.node.is_ready(&self.snapshot)
     }
 
+    fn is_busy(&self) -> bool {
+        self.server.metrics.admission().is_busy()
+    }
+
     fn list_known_tips(&self) -> Vec<KnownTip> {
         let (mut known_tips, now) = (self.server.node.lock_known_tips(), tokio::time::Instant::now());
         let mut tips = known_tips.list_tips(self.snapshot.tip().work, now);

@@ -1,7 +1,7 @@
 //! What the server changes while something else, usually the kernel's packet processing, takes most of its CPU time.
 //!
 //! The work outside the scheduler must then shrink too, or none of the remaining time is left for jobs: turns
-//! become longer, and accepts and relay batches rarer. `journal/relay-load.md` has the gain of each.
+//! become longer, and accepts rarer. `journal/relay-load.md` has the gain of each.
 
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,6 @@ pub(super) const TURN_DURATION: Duration = Duration::from_millis(1);
 const STARVED_TURN_DURATION: Duration = Duration::from_millis(30);
 /// How long the server counts as starved after a turn of [`STARVED_TURN_DURATION`].
 const STARVATION_DURATION: Duration = Duration::from_millis(500);
-const STARVED_BATCH_INTERVAL_FACTOR: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct StarvationMonitor {
@@ -41,11 +40,6 @@ impl StarvationMonitor {
     pub(super) fn is_starved(&self, now: Instant) -> bool {
         self.starved_until.lock().is_some_and(|time| now < time)
     }
-
-    /// Returns the time between two relay batches. Each costs a signature and a verification per peer.
-    pub(super) fn scale_batch_interval(&self, interval: Duration, now: Instant) -> Duration {
-        if self.is_starved(now) { STARVED_BATCH_INTERVAL_FACTOR * interval } else { interval }
-    }
 }
 
 #[cfg(test)]
@@ -61,16 +55,14 @@ mod tests {
     }
 
     #[test]
-    fn only_a_preempted_worker_lengthens_turns_and_delays_batches() {
-        let (monitor, now, interval) =
-            (StarvationMonitor::default(), Instant::now(), Duration::from_millis(50));
-        let get_state = |time| (monitor.is_starved(time), monitor.scale_batch_interval(interval, time));
+    fn only_a_preempted_worker_lengthens_turns() {
+        let (monitor, now) = (StarvationMonitor::default(), Instant::now());
         assert_eq!(measure_turn(&monitor, now, 0.6), Some(1));
         assert!(!monitor.continue_turn(now, now + STARVED_TURN_DURATION, || STARVED_TURN_DURATION));
         assert!(monitor.continue_turn(now, now + STARVED_TURN_DURATION / 2, || Duration::ZERO));
-        assert_eq!(get_state(now), (false, interval));
+        assert!(!monitor.is_starved(now));
         assert_eq!(measure_turn(&monitor, now, 0.4), Some(30));
-        assert_eq!(get_state(now + STARVATION_DURATION), (true, 3 * interval));
-        assert_eq!(get_state(now + STARVED_TURN_DURATION + STARVATION_DURATION), (false, interval));
+        assert!(monitor.is_starved(now + STARVATION_DURATION));
+        assert!(!monitor.is_starved(now + STARVED_TURN_DURATION + STARVATION_DURATION));
     }
 }

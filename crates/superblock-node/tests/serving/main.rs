@@ -1,5 +1,6 @@
 //! The proof server, the HTTP API and the status page, over loopback sockets.
 
+mod admission;
 mod batches;
 mod browser;
 mod concurrent_reorgs;

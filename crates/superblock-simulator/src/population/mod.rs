@@ -1,5 +1,6 @@
 //! Many phones on one virtual clock, against nodes of finite capacity. Links have a delay, and no other limit.
 
+mod admission;
 mod node;
 mod relay;
 mod service;
@@ -169,7 +170,7 @@ impl PopulationSetup {
                 .cost_factors
                 .iter()
                 .map(|factor| Node {
-                    core: Core::new(*factor),
+                    core: Core::new(*factor, self.scale),
                     relay: Relay::default(),
                     has_work_event: false,
                 })

@@ -2,13 +2,17 @@
 
 use std::{collections::VecDeque, sync::LazyLock, time::Duration};
 
-use superblock_node::server::{OverloadDetector, ServerLimits};
+use superblock_node::server::ServerLimits;
+
+use super::admission::Admission;
 
 /// The time of receiving or of sending one packet on a core of speed 1. These costs give 20 such cores about the
 /// capacity that `docs/performance.md` has for machines behind tunnels.
 pub(super) const PACKET_COST: Duration = Duration::from_micros(55);
 /// The packets that can wait for their interrupt. Only a packet beyond these is dropped at no cost.
 const RING_LENGTH: u32 = 64;
+/// The packets of the jobs that a request waits for on a core that is not overloaded.
+const JOB_PACKET_COUNT: u32 = 12;
 /// The handshakes that can wait before connects are dropped.
 const BACKLOG_LENGTH: usize = 8;
 /// Under contention, answered phones get this many times the time of new ones.
@@ -51,7 +55,10 @@ pub(super) struct Core<J> {
     handshake_count: usize,
     /// The weighted seconds by which answered phones are ahead of their share.
     admitted_lead: f64,
-    pub overload_detector: OverloadDetector,
+    /// `None` for a core without a limit.
+    pub admission: Option<Admission>,
+    restart_count: usize,
+    scale: u32,
 }
 
 impl JobKind {
@@ -68,7 +75,11 @@ impl<J> QueuedJob<J> {
 }
 
 impl<J> Core<J> {
-    pub fn new(cost_factor: f64) -> Self {
+    pub fn new(cost_factor: f64, scale: u32) -> Self {
+        Self::restart(cost_factor, scale, 0)
+    }
+
+    fn restart(cost_factor: f64, scale: u32, restart_count: usize) -> Self {
         let (ring_free_time, free_time, admitted_jobs, new_jobs, handshake_count, admitted_lead) =
             Default::default();
         Self {
@@ -80,19 +91,24 @@ impl<J> Core<J> {
             new_jobs,
             handshake_count,
             admitted_lead,
-            overload_detector: OverloadDetector::default(),
+            admission: (cost_factor > 0.0).then(|| Admission::new(restart_count, scale)),
+            restart_count,
+            scale,
         }
     }
 
     /// Drops all work, as a power loss does.
     pub fn clear_jobs(&mut self) {
-        *self = Self::new(self.cost_factor);
+        *self = Self::restart(self.cost_factor, self.scale, self.restart_count + 1);
     }
 
     /// Charges one packet, which interrupts the current job. Returns false if the ring was full.
     pub fn receive_packet(&mut self, now: Duration) -> bool {
         let cost = PACKET_COST.mul_f64(self.cost_factor);
         let is_received = !self.is_ring_full(now);
+        if let Some(admission) = &mut self.admission {
+            admission.update_rate(now, self.free_time.saturating_sub(now), JOB_PACKET_COUNT * cost);
+        }
         if is_received {
             self.ring_free_time = self.ring_free_time.max(now) + cost;
             self.free_time = self.free_time.max(now) + cost;
@@ -120,7 +136,7 @@ impl<J> Core<J> {
         let jobs = if kind.is_admitted() { &mut self.admitted_jobs } else { &mut self.new_jobs };
         if jobs.len() == jobs.capacity() {
             for queued in jobs.iter().filter(|queued| queued.has_expired(now)) {
-                self.overload_detector.record_drop(now, queued.source as u64);
+                self.admission.iter_mut().for_each(|admission| admission.record_drop(now, queued.source));
             }
             jobs.retain(|queued| !queued.has_expired(now));
             jobs.reserve(jobs.len());
@@ -139,10 +155,13 @@ impl<J> Core<J> {
                 false => self.new_jobs.pop_back(),
             }?;
             self.handshake_count -= usize::from(queued.kind == JobKind::Handshake);
+            if let Some(admission) = self.admission.as_mut().filter(|_| queued.kind == JobKind::Data) {
+                admission.record_queue_delay(now - queued.arrival_time);
+            }
             if !queued.has_expired(now) {
                 return Some((queued.kind, queued.job));
             }
-            self.overload_detector.record_drop(now, queued.source as u64);
+            self.admission.iter_mut().for_each(|admission| admission.record_drop(now, queued.source));
         }
     }
 
@@ -165,7 +184,7 @@ mod tests {
 
     #[test]
     fn answered_phones_come_first_and_the_newest_claims_get_their_share() {
-        let mut core = Core::new(1.0);
+        let mut core = Core::new(1.0, 1);
         for index in 0..100 {
             core.queue_job(Duration::ZERO, JobKind::Claim, index, 100 + index);
             core.queue_job(Duration::ZERO, JobKind::Data, index, index);
@@ -181,7 +200,7 @@ mod tests {
 
     #[test]
     fn packets_that_arrive_faster_than_they_are_received_leave_no_time_for_jobs() {
-        let mut core = Core::<()>::new(1.0);
+        let mut core = Core::<()>::new(1.0, 1);
         for now in (0..1000).map(|index| index * PACKET_COST / 2) {
             core.receive_packet(now);
             assert!((now + PACKET_COST..=now + (RING_LENGTH + 1) * PACKET_COST).contains(&core.free_time));

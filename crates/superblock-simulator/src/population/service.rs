@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use rand::Rng;
+use superblock_admission::{CONNECTION_PACKETS, Decision, Traffic};
 use superblock_client_core::sync::{ConnectionId, Endpoint};
 use superblock_testkit::adversary::{Action, RelayFault};
 use superblock_wire::{
-    datagram::{DatagramReply, DatagramRequest, Nonce, set_overload_mark},
+    StreamHello,
+    datagram::{DatagramReply, DatagramRequest, Nonce},
     decode,
     relay::RelayRequest,
 };
@@ -38,6 +40,11 @@ pub(super) enum Job {
         index: usize,
         arrival_time: Duration,
     },
+    /// The gate's reply to a datagram.
+    Wait {
+        phone: usize,
+        reply: Vec<u8>,
+    },
     /// The request of the relay `origin`.
     Peer {
         origin: usize,
@@ -49,6 +56,23 @@ pub(super) enum Job {
         id: Option<ConnectionId>,
         actions: Vec<Action>,
     },
+}
+
+impl Job {
+    /// Returns how a node counts this job's packets, and those that it counts besides the replies.
+    fn classify_traffic(&self, kind: JobKind) -> (Traffic, usize) {
+        match (self, kind) {
+            (Self::Datagram { datagram, .. }, JobKind::Data) => match DatagramRequest::decode(datagram) {
+                Some(DatagramRequest::Data { .. }) => (Traffic::Data, 1),
+                Some(DatagramRequest::Query { .. }) => (Traffic::Query, 1),
+                _ => (Traffic::Other, 1),
+            },
+            (_, JobKind::Handshake) => (Traffic::Ungated, CONNECTION_PACKETS),
+            (Self::Message { .. }, _) => (Traffic::Other, 2),
+            (Self::Reply { .. }, _) => (Traffic::Other, 0),
+            _ => (Traffic::Ungated, 0),
+        }
+    }
 }
 
 impl Population<'_> {
@@ -75,18 +99,27 @@ impl Population<'_> {
             Packet::Datagram(datagram) if is_received => {
                 let (request, flags) =
                     DatagramRequest::decode_with_flags(&datagram).expect("the client encodes valid requests");
-                core.overload_detector.record_request(
-                    now,
-                    phone as u64,
-                    request.get_cookie().is_some(),
-                    flags.follows_loss,
-                );
-                core.queue_job(
-                    now,
-                    request.get_cookie().map_or(JobKind::Claim, |_| JobKind::Data),
-                    phone,
-                    Job::Datagram { phone, datagram },
-                );
+                let decision = match (&mut core.admission, request.get_cookie()) {
+                    (_, None) => Decision::Invalid,
+                    (None, _) => Decision::Serve,
+                    (Some(admission), _) => admission.admit_datagram(now, phone, &request, flags),
+                };
+                if let Some(admission) = core.admission.as_mut().filter(|_| decision != Decision::Serve) {
+                    admission.record_traffic(Traffic::Ungated, 1);
+                }
+                match decision {
+                    Decision::Serve => {
+                        core.queue_job(now, JobKind::Data, phone, Job::Datagram { phone, datagram })
+                    }
+                    Decision::Invalid => {
+                        core.queue_job(now, JobKind::Claim, phone, Job::Datagram { phone, datagram })
+                    }
+                    Decision::Wait(ticket) => {
+                        let reply = DatagramReply::Wait { tag: request.get_tag(), ticket }.encode();
+                        core.queue_job(now, JobKind::Data, phone, Job::Wait { phone, reply });
+                    }
+                    Decision::Drop => {}
+                }
                 return self.schedule_work(node);
             }
             Packet::Datagram(_) | Packet::Control => return,
@@ -150,7 +183,16 @@ impl Population<'_> {
         match job {
             Job::Datagram { phone, datagram } => {
                 let mut actions = (self.setup.peers[node].answer_datagram)(context, &datagram);
-                if let Some(DatagramRequest::Relay { tag, request, .. }) = DatagramRequest::decode(&datagram)
+                let request = DatagramRequest::decode(&datagram)?;
+                if let Some(admission) = &mut self.nodes[node].core.admission {
+                    actions.retain_mut(|action| match action {
+                        Action::Send(reply) => {
+                            admission.complete_datagram(context.now, phone, &request, reply)
+                        }
+                        _ => true,
+                    });
+                }
+                if let DatagramRequest::Relay { tag, request, .. } = request
                     && let Some(DatagramReply::Data { .. }) =
                         DatagramReply::decode(actions.last()?.get_message()?)
                 {
@@ -164,9 +206,19 @@ impl Population<'_> {
                 Some((phone, Some(id), vec![Action::Close]))
             }
             Job::Message { phone, id, index, .. } => {
-                let connection = self.find_connection(phone, id)?;
-                let request = decode(&connection.messages[index]).expect("the client encodes valid requests");
-                let mut actions = connection.responder.as_mut()?.0(context, &request);
+                let message = &self.find_connection(phone, id)?.messages[index];
+                let mut request = decode(message).expect("the client encodes valid requests");
+                let hello = StreamHello::find_in_request(&request).filter(|_| index == 0);
+                let admission = self.nodes[node].core.admission.as_mut().zip(hello);
+                let ticket =
+                    admission.map(|(admission, hello)| admission.admit_connection(context.now, phone, hello));
+                if ticket.is_some_and(|ticket| ticket.wait_ms > 0) {
+                    request = StreamHello::default().to_request();
+                }
+                let mut actions = self.find_connection(phone, id)?.responder.as_mut()?.0(context, &request);
+                if let Some((admission, ticket)) = self.nodes[node].core.admission.as_ref().zip(ticket) {
+                    admission.complete_responses(ticket, &mut actions);
+                }
                 if let Some((_, request)) = find_relay_request(&request) {
                     self.defer_relayed_claims(node, phone, Route::Stream(id), &request, &mut actions);
                 }
@@ -176,6 +228,7 @@ impl Population<'_> {
                 self.answer_relay(node, origin, root);
                 None
             }
+            Job::Wait { phone, reply } => Some((phone, None, vec![Action::Send(reply)])),
             Job::Reply { phone, id, actions } => Some((phone, id, actions)),
         }
     }
@@ -186,6 +239,7 @@ impl Population<'_> {
         if core.free_time <= now
             && let Some((kind, job)) = core.take_job(now)
         {
+            let (traffic, request_packet_count) = job.classify_traffic(kind);
             let (phone, id, actions) = self.answer_job(node, job).unwrap_or_default();
             let lengths = actions.iter().filter_map(Action::get_message).map(<[u8]>::len);
             let packet_count =
@@ -197,14 +251,12 @@ impl Population<'_> {
                 _ => REQUEST_COST,
             };
             self.nodes[node].core.charge_job(now, kind, cost + packet_count as u32 * PACKET_COST);
+            if let Some(admission) = &mut self.nodes[node].core.admission {
+                admission.record_traffic(traffic, request_packet_count + packet_count);
+            }
             for action in actions {
                 let reply = match (action, id) {
-                    (Action::Send(mut datagram), None) => {
-                        if self.nodes[node].core.overload_detector.is_overloaded(now, phone as u64) {
-                            set_overload_mark(&mut datagram);
-                        }
-                        Reply::Datagram(datagram)
-                    }
+                    (Action::Send(datagram), None) => Reply::Datagram(datagram),
                     (Action::Send(message), Some(id)) => Reply::Message(id, message),
                     (Action::Close, Some(id)) => Reply::Reset(id),
                     _ => continue,

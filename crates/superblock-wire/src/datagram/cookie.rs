@@ -29,9 +29,9 @@ pub struct Cookie(pub(crate) [u8; 8]);
 /// The reply that carried a cookie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum CookieKind {
-    /// A claim or an attestation. Only this kind is bound to the port too, which a NAT can change during a wait.
+    /// A claim or an attestation. It is bound to the port too, unlike the next four: a NAT can change the port during a wait.
     Claim,
-    /// A hello reply without a wait.
+    /// A hello reply without a wait, or an admitted connection's.
     Hello,
     /// Like [`Self::Hello`], for a client whose booking also covers other clients, which got their tickets without one.
     Sample,
@@ -39,6 +39,8 @@ pub enum CookieKind {
     Ticket,
     /// A reply with a wait, to a ticket that was due.
     SecondTicket,
+    /// Like [`Self::Claim`], for a listed monitor. Its requests never wait.
+    Monitor,
 }
 
 /// What a node states in a cookie.
@@ -61,7 +63,8 @@ const fn convert_to_ticks(time: Duration) -> u64 {
 }
 
 impl CookieKind {
-    const ALL: [Self; 5] = [Self::Claim, Self::Hello, Self::Sample, Self::Ticket, Self::SecondTicket];
+    const ALL: [Self; 6] =
+        [Self::Claim, Self::Hello, Self::Sample, Self::Ticket, Self::SecondTicket, Self::Monitor];
 
     /// Returns whether the cookie came with a wait.
     pub fn is_ticket(self) -> bool {
@@ -86,7 +89,8 @@ impl CookieKey {
         let header = (fields.kind as u64) << (TIME_BITS + SERIAL_BITS)
             | (ticks & TIME_MASK) << SERIAL_BITS
             | (u64::from(fields.serial) % (1 << SERIAL_BITS));
-        let port = if fields.kind == CookieKind::Claim { address.port() } else { 0 };
+        let port =
+            if matches!(fields.kind, CookieKind::Claim | CookieKind::Monitor) { address.port() } else { 0 };
         let mut hasher = SipHasher24::new_with_key(&self.0);
         (header, ticks, address.ip().to_canonical(), port).hash(&mut hasher);
         Cookie((header << 32 | hasher.finish() >> 32).to_be_bytes())

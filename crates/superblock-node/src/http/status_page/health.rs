@@ -23,6 +23,9 @@ const FULL_POOL_PERCENT: i64 = 90;
 /// The recent delay of the server's timer from which the node lacks CPU time.
 const TIMER_DELAY_LIMIT: Duration = Duration::from_secs(2);
 
+/// The wait for admission from which the node lacks capacity, as in `deploy/alerts.yml`.
+const WAIT_LIMIT: Duration = Duration::from_secs(2);
+
 pub(super) struct Health {
     severity: Severity,
     pub headline: String,
@@ -56,6 +59,12 @@ impl Health {
         health.check_tip_age(snapshot, now);
         health.check_refusals(activity.counts);
         health.check_resources(activity);
+        if let Some((rate, wait)) = activity.admission_limit.filter(|(_, wait)| *wait >= WAIT_LIMIT) {
+            let seconds = wait.as_secs();
+            health.messages.push(format!(
+                "Wallets wait up to {seconds} s, because the node admits {rate:.0} syncs per second."
+            ));
+        }
         health.check_relay(list);
         for (severity, message) in outlook.list_findings(node.find_unready_reason(snapshot).is_none()) {
             if severity == Severity::Fault {

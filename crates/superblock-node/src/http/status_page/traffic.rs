@@ -51,6 +51,8 @@ pub(super) struct RecentActivity {
     /// The time by which the server's timer was late.
     pub timer_delay: Duration,
     pub pool_refusal_count: u64,
+    /// The admitted syncs per second and the longest wait, while the node limits them.
+    pub admission_limit: Option<(f64, Duration)>,
 }
 
 fn take_sample(metrics: &ServerMetrics, pool_refusals: &Counter) -> Sample {
@@ -139,6 +141,7 @@ impl TrafficHistory {
             counts: end.counts - start.counts,
             timer_delay: end.timer_delay - start.timer_delay,
             pool_refusal_count: end.pool_refusal_count - start.pool_refusal_count,
+            admission_limit: self.metrics.admission().get_limit(),
         }
     }
 
@@ -155,6 +158,7 @@ impl TrafficHistory {
             ("Relay requests by datagram", recent.relay_count, total.relay_count),
             ("Data requests by datagram", recent.data_count, total.data_count),
             ("TCP connections", recent.connection_count, total.connection_count),
+            ("Told to return later", recent.ticket_count, total.ticket_count),
             ("Refused for overload", recent.refused_count, total.refused_count),
             ("Dropped by the kernel", recent.kernel_drop_count, total.kernel_drop_count),
         ];
@@ -167,6 +171,12 @@ impl TrafficHistory {
                         tr { td.text { (name) } td { (format_count(recent_count)) } td { (format_count(total_count)) } }
                     }
                 }))
+                p #admission .note {
+                    @match self.metrics.admission().get_limit() {
+                        Some((rate, wait)) => { "Admits " (format_rate(rate)) " syncs per second. The longest wait is " (format_duration(wait.as_secs())) "." }
+                        None => "Admits every wallet at once.",
+                    }
+                }
                 p.note { "Open TCP connections: " (self.metrics.open_connection_count()) }
             }
         }

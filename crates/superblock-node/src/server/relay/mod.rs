@@ -23,7 +23,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use superblock_wire::{
     Response,
-    datagram::{Subject, Tag},
+    datagram::{PeerRequest, Subject, Tag},
     relay::{MAXIMUM_RELAY_BATCH_LENGTH, RelayRequest},
 };
 use tokio::{
@@ -53,6 +53,9 @@ use super::{
     scheduler::{DeferredReply, Scheduler},
 };
 use crate::{descriptors::get_relay_socket_limit, token_bucket::TokenBucket};
+
+/// A strained node lengthens the batch interval until a batch has this many requests.
+const EFFICIENT_BATCH_LENGTH: f64 = 200.0;
 
 /// Where an [`Answer`] goes.
 enum Recipient {
@@ -87,6 +90,14 @@ impl Relay {
             queue_changes: Notify::new(),
             reopening_limit: Mutex::new(TokenBucket::new(inbound::REOPENING_INTERVAL, 1)),
         }
+    }
+
+    /// Returns whether a listed monitor has created `request`.
+    pub(super) fn is_from_monitor(&self, server: &Server, request: &PeerRequest) -> bool {
+        self.directory.load().find_peer(&request.sender).is_some_and(|peer| {
+            peer.get_subject() == Subject::Attestation
+                && peer.get_authenticator(server).verify_request(request)
+        })
     }
 
     /// Returns false if the relay is full.
@@ -145,12 +156,18 @@ impl Recipient {
 /// Starts a batch when it is full, or when the last one is a batch interval old.
 pub(super) async fn start_batches(server: Arc<Server>) {
     let (relay, mut batches, mut next_time) = (&server.relay, JoinSet::new(), Instant::now());
+    let mut factor_of_last_batch = 1.0;
     loop {
         let length = relay.queue.lock().count_waiting();
         if length >= MAXIMUM_RELAY_BATCH_LENGTH || (length > 0 && Instant::now() >= next_time) {
-            let now = Instant::now();
-            next_time = now
-                + server.starvation.scale_batch_interval(server.limits.relay_batch_interval, now.into_std());
+            // A batch costs each named peer a signature and two packets, which only many requests repay.
+            let factor = server
+                .admission
+                .get_status()
+                .batch_factor
+                .min(EFFICIENT_BATCH_LENGTH / length as f64 * factor_of_last_batch);
+            factor_of_last_batch = factor.max(1.0);
+            next_time = Instant::now() + server.limits.relay_batch_interval.mul_f64(factor_of_last_batch);
             batches.spawn(run_batch(server.clone(), relay.queue.lock().take_batch()));
             continue;
         }

@@ -21,12 +21,11 @@ use tokio::sync::Notify;
 pub(super) use self::{
     fair_queue::JobCounts,
     queues::Class,
-    task::{Admission, end_job, start_job_after},
+    task::{Promotion, end_job, start_job_after},
 };
 use self::{queues::ClassQueues, task::ConnectionTask};
 use super::{
-    ServerLimits, ServerMetrics, datagram_socket::ReplyPath, metrics::DatagramOutcome,
-    overload_monitor::OverloadMonitor,
+    ServerLimits, ServerMetrics, admission::Admission, datagram_socket::ReplyPath, metrics::DatagramOutcome,
 };
 
 /// The charge for putting a relay request into a batch. Measuring it would cost as much again.
@@ -84,27 +83,22 @@ pub(super) struct Scheduler {
     wake_requests: Notify,
     limits: ServerLimits,
     metrics: ServerMetrics,
-    pub(super) overload_monitor: OverloadMonitor,
+    admission: Arc<Admission>,
 }
 
 impl Scheduler {
-    pub(super) fn new(limits: ServerLimits, metrics: ServerMetrics) -> Arc<Self> {
-        Arc::new(Self {
-            state: Mutex::default(),
-            wake_requests: Notify::new(),
-            limits,
-            metrics,
-            overload_monitor: OverloadMonitor::new(),
-        })
+    pub(super) fn new(limits: ServerLimits, metrics: ServerMetrics, admission: Arc<Admission>) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::default(), wake_requests: Notify::new(), limits, metrics, admission })
     }
 
+    /// Closes the connections among `jobs`, and returns the number of datagrams. Those get no reply.
     fn drop_jobs(&self, jobs: impl IntoIterator<Item = Job>, now: Instant) -> usize {
         let mut datagram_count = 0;
         for job in jobs {
             match job.work {
                 Work::Datagram(_) | Work::Reply(_) => {
                     datagram_count += 1;
-                    self.overload_monitor.record_drop(now, job.source);
+                    self.admission.record_drop(now, job.source);
                 }
                 Work::Connection(task) => task.report_overload(),
             }
@@ -171,6 +165,12 @@ impl Scheduler {
     ) -> bool {
         let Some((class, mut jobs)) = self.state.lock().queues.pop_items(classes) else { return false };
         let now = Instant::now();
+        if class == Class::Admitted
+            && let [Job { work: Work::Datagram((_, ReplyPath { ticket: None, .. })), queued_at, .. }] =
+                jobs[..]
+        {
+            self.admission.record_queue_delay(now.saturating_duration_since(queued_at));
+        }
         let dropped_count = self.drop_jobs(jobs.extract_if(.., |job| job.is_expired(now)), now);
         self.record_drops(dropped_count);
         if jobs.is_empty() {
@@ -179,7 +179,10 @@ impl Scheduler {
         let is_relayed = class == Class::Admitted
             && matches!(
                 jobs[0].work,
-                Work::Datagram((DatagramRequest::Relay { .. } | DatagramRequest::Attest { .. }, _))
+                Work::Datagram((
+                    DatagramRequest::Relay { .. } | DatagramRequest::Attest { .. },
+                    ReplyPath { ticket: None, .. }
+                ))
             );
         let is_connection = matches!(jobs[0].work, Work::Connection(_));
         let start_time = (!is_relayed).then(ThreadTime::now);
@@ -243,6 +246,5 @@ impl Scheduler {
     }
 }
 
-/// Closes the connections among `jobs`, and returns the number of datagrams. Those get no reply.
 #[cfg(test)]
 mod tests;

@@ -18,11 +18,11 @@ use super::{Class, Scheduler};
 
 /// Whether a connection's jobs are of [`Class::Admitted`]. Until then they are of [`Class::Handshake`].
 #[derive(Clone, Default)]
-pub(crate) struct Admission(Arc<AtomicBool>);
+pub(crate) struct Promotion(Arc<AtomicBool>);
 
-impl Admission {
+impl Promotion {
     /// Continues as a job of [`Class::Admitted`].
-    pub(crate) async fn admit_connection(&self) {
+    pub(crate) async fn promote_connection(&self) {
         self.0.store(true, SeqCst);
         end_job().await;
     }
@@ -56,7 +56,7 @@ pub(super) struct ConnectionTask {
     future: Mutex<Option<BoxFuture<'static, ()>>>,
     scheduler: Weak<Scheduler>,
     source: IpAddr,
-    admission: Admission,
+    promotion: Promotion,
     is_queued: AtomicBool,
     is_cancelled: AtomicBool,
     is_overloaded: AtomicBool,
@@ -68,7 +68,7 @@ impl Wake for ConnectionTask {
         if !self.is_queued.swap(true, SeqCst)
             && let Some(scheduler) = self.scheduler.upgrade()
         {
-            let class = if self.admission.0.load(SeqCst) { Class::Admitted } else { Class::Handshake };
+            let class = if self.promotion.0.load(SeqCst) { Class::Admitted } else { Class::Handshake };
             scheduler.queue_connection(class, self.source, self);
         }
     }
@@ -113,18 +113,18 @@ impl Drop for CancelOnDrop {
 impl Scheduler {
     /// Runs the future that `serve` returns as jobs of `source`, until it ends or the result is dropped.
     /// The result is false if the scheduler dropped one of those jobs. A panic ends only this connection.
-    pub(crate) fn run_connection<F: Future<Output = ()> + Send + 'static, S: FnOnce(Admission) -> F>(
+    pub(crate) fn run_connection<F: Future<Output = ()> + Send + 'static, S: FnOnce(Promotion) -> F>(
         self: &Arc<Self>,
         source: IpAddr,
         serve: S,
     ) -> impl Future<Output = bool> + use<F, S> {
-        let admission = Admission::default();
-        let future = AssertUnwindSafe(serve(admission.clone())).catch_unwind().map(drop).boxed();
+        let promotion = Promotion::default();
+        let future = AssertUnwindSafe(serve(promotion.clone())).catch_unwind().map(drop).boxed();
         let task = CancelOnDrop(Arc::new(ConnectionTask {
             future: Mutex::new(Some(future)),
             scheduler: Arc::downgrade(self),
             source,
-            admission,
+            promotion,
             is_queued: AtomicBool::new(false),
             is_cancelled: AtomicBool::new(false),
             is_overloaded: AtomicBool::new(false),

@@ -14,7 +14,7 @@ fn create_scheduler(timeout: Duration) -> Arc<Scheduler> {
         read_queue_timeout: timeout,
         ..ServerLimits::default()
     };
-    Scheduler::new(limits, ServerMetrics::default())
+    Scheduler::new(limits, ServerMetrics::default(), Admission::new(ServerMetrics::default()))
 }
 
 /// Starts a connection that always has another request, and counts those in `request_count`.
@@ -24,8 +24,8 @@ fn start_connection(
     request_count: &Arc<AtomicUsize>,
 ) -> impl Future<Output = bool> + use<> {
     let request_count = request_count.clone();
-    scheduler.run_connection([10, 0, 0, host_number].into(), async move |admission| {
-        admission.admit_connection().await;
+    scheduler.run_connection([10, 0, 0, host_number].into(), async move |promotion| {
+        promotion.promote_connection().await;
         loop {
             start_job_after(async { request_count.fetch_add(1, Relaxed) }).await;
         }

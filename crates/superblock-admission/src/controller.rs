@@ -1,0 +1,241 @@
+//! Finds the rate of packets that the node and its links can carry.
+//!
+//! It has two signals: the delay that the node measures itself, and the part of the admitted sessions' requests that follow
+//! a loss, which shows a link that the node cannot observe. Under congestion the *measured throughput* is the capacity, so the
+//! rate starts from it and follows it. The first rate is thus right at any scale, and traffic that the gate cannot refuse causes no spiral.
+
+use crate::SESSION_PACKETS;
+
+/// A longer delay closes the gate. A block stalls a loaded core for about this long.
+const CONGESTED_DELAY_SECONDS: f64 = 0.1;
+/// The delay at which the rate is the capacity.
+const TARGET_DELAY_SECONDS: f64 = 0.06;
+/// A longer delay makes the node busy.
+const BUSY_DELAY_SECONDS: f64 = 0.012;
+/// The delay is a mean over about this time.
+const DELAY_SECONDS: f64 = 0.3;
+/// A sample counts as at most this, so a pause of the process is no congestion.
+const MAXIMUM_DELAY_SECONDS: f64 = 0.3;
+/// The rate is set to remove the delay's difference from its target in this time.
+const DRAIN_SECONDS: f64 = 0.8;
+/// A higher part of repeats closes the gate. Links that lose 20% of the packets in each direction cause about 0.3.
+const CONGESTED_LOSS: f64 = 0.36;
+/// A higher part makes the node busy. While the gate is closed, this much above the lowest recent loss is congestion.
+const EXCESS_LOSS: f64 = 0.05;
+/// The rise per second of that lowest loss.
+const BASE_LOSS_GROWTH: f64 = 0.005;
+/// The loss is a mean over about this time, and at least over [`LOSS_REQUEST_COUNT`] requests.
+const LOSS_SECONDS: f64 = 1.0;
+const LOSS_REQUEST_COUNT: f64 = 60.0;
+/// A wallet reports a loss up to this much later.
+const LOSS_LAG_SECONDS: f64 = 1.5;
+const THROUGHPUT_SECONDS: f64 = 0.5;
+/// The growth per second after congestion. It doubles with each [`DOUBLING_SECONDS`] in which an idle node defers sessions.
+const FIRST_GROWTH: f64 = 0.02;
+const DOUBLING_SECONDS: f64 = 1.0;
+const MAXIMUM_GROWTH: f64 = 2.0;
+/// The additive growth per second, with which nodes that share a core or a link converge to equal rates.
+const FAIR_GROWTH_PACKETS: f64 = 0.2 * SESSION_PACKETS;
+const MINIMUM_RATE: f64 = 3.0 * SESSION_PACKETS;
+/// The sessions get this part of the rate, however many hellos and claim requests arrive.
+const MINIMUM_GATED_SHARE: f64 = 0.1;
+/// The capacity follows a lower rate within about this time.
+const CAPACITY_SECONDS: f64 = 4.0;
+/// The gate opens after this time without congestion or a deferral. Wallets of 0.4.0 back off for up to 16 s.
+const LIMIT_SECONDS: f64 = 16.0;
+
+/// What the gate has observed since the last update.
+#[derive(Default)]
+pub(crate) struct Samples {
+    pub packet_count: f64,
+    /// The part of `packet_count` that took no tokens.
+    pub ungated_packet_count: f64,
+    pub request_count: f64,
+    /// The part of `request_count` that followed a loss.
+    pub loss_count: f64,
+    pub has_deferral: bool,
+}
+
+/// Packets a second.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rates {
+    pub total: f64,
+    /// The part for sessions.
+    pub gated: f64,
+}
+
+/// A mean whose weights decay with time. It has no bias towards 0 at its start.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mean {
+    sum: f64,
+    weight: f64,
+}
+
+impl Mean {
+    pub fn add_samples(&mut self, sum: f64, weight: f64, decay_exponent: f64) {
+        let factor = (-decay_exponent).exp();
+        (self.sum, self.weight) = (factor * self.sum + sum, factor * self.weight + weight);
+    }
+
+    pub fn get_value(self) -> f64 {
+        if self.weight > 0.0 { self.sum / self.weight } else { 0.0 }
+    }
+
+    /// Returns whether a mean of zeros and ones exceeds `limit` by two standard deviations.
+    fn exceeds_share(self, limit: f64) -> bool {
+        self.sum > limit * self.weight + 2.0 * (limit * (1.0 - limit) * self.weight).sqrt() + 2.0
+    }
+}
+
+/// The state while the gate is closed, which means that it admits at a rate.
+#[derive(Clone, Copy)]
+struct Limit {
+    /// The rate at the target delay.
+    rate: f64,
+    /// Like `rate`, but it falls slowly.
+    capacity: f64,
+    /// The time since the last congestion in which the node has deferred sessions without a queue.
+    growth_seconds: f64,
+    /// The loss that a lower rate does not remove.
+    base_loss: f64,
+    /// The highest throughput under congestion.
+    peak_throughput: f64,
+    /// When a loss last lowered the rate.
+    loss_time: f64,
+    /// When a session was last deferred, or congestion measured.
+    active_time: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct Controller {
+    pub samples: Samples,
+    limit: Option<Limit>,
+    delay: f64,
+    /// Since the last decrease for a loss.
+    loss: Mean,
+    recent_loss: Mean,
+    throughput: Mean,
+    ungated_rate: Mean,
+}
+
+impl Controller {
+    /// Returns `None` while the gate is open.
+    pub fn get_rates(&self) -> Option<Rates> {
+        let rate = self.limit?.rate * (1.0 + (TARGET_DELAY_SECONDS - self.delay) / DRAIN_SECONDS);
+        Some(Rates {
+            total: rate,
+            gated: (rate - self.ungated_rate.get_value()).max(MINIMUM_GATED_SHARE * rate),
+        })
+    }
+
+    /// Returns the packets a second that sessions can get once the hellos have ended.
+    pub fn get_capacity(&self) -> Option<f64> {
+        self.limit.map(|limit| limit.capacity)
+    }
+
+    /// Returns whether the rate has grown so far without congestion that the capacity is unknown.
+    pub fn is_searching(&self) -> bool {
+        self.limit.is_some_and(|limit| limit.growth_seconds > 5.0 * DOUBLING_SECONDS)
+    }
+
+    /// Returns whether queues or losses have begun.
+    pub fn is_strained(&self) -> bool {
+        self.delay > BUSY_DELAY_SECONDS || self.loss.exceeds_share(EXCESS_LOSS)
+    }
+
+    /// Returns whether the losses that wallets report at `now` can have occurred at the current rate.
+    fn is_loss_current(&self, now: f64) -> bool {
+        self.limit.is_none_or(|limit| now >= limit.loss_time + LOSS_LAG_SECONDS)
+    }
+
+    pub fn get_ungated_rate(&self) -> f64 {
+        self.ungated_rate.get_value()
+    }
+
+    pub fn get_delay(&self) -> f64 {
+        self.delay
+    }
+
+    fn add_samples(&mut self, now: f64, duration: f64, delay: f64, samples: &Samples) {
+        self.delay += (duration / DELAY_SECONDS).min(0.25) * (delay.min(MAXIMUM_DELAY_SECONDS) - self.delay);
+        let exponent =
+            (duration / LOSS_SECONDS).min(duration / 8.0 + samples.request_count / LOSS_REQUEST_COUNT);
+        self.recent_loss.add_samples(samples.loss_count, samples.request_count, exponent.max(duration / 3.0));
+        if self.is_loss_current(now) {
+            self.loss.add_samples(samples.loss_count, samples.request_count, exponent);
+        }
+        if samples.packet_count > 0.0 || self.limit.is_some() {
+            let exponent = duration / THROUGHPUT_SECONDS;
+            self.throughput.add_samples(samples.packet_count, duration, exponent);
+            self.ungated_rate.add_samples(samples.ungated_packet_count, duration, 2.0 * exponent);
+        } else {
+            (self.throughput, self.ungated_rate) = Default::default();
+        }
+    }
+
+    /// Takes the samples of the last `duration`, at whose end the node's delay was `delay`. Returns whether there is congestion.
+    pub fn update_rate(&mut self, now: f64, duration: f64, delay: f64) -> bool {
+        let samples = std::mem::take(&mut self.samples);
+        self.add_samples(now, duration, delay, &samples);
+        let (throughput, loss, step) =
+            (self.throughput.get_value(), self.loss.get_value(), duration.min(0.25));
+        let loss_limit =
+            self.limit.map_or(CONGESTED_LOSS, |limit| CONGESTED_LOSS.min(limit.base_loss + EXCESS_LOSS));
+        let is_lossy = self.loss.exceeds_share(loss_limit);
+        let is_congested =
+            (is_lossy || self.delay.min(delay) > CONGESTED_DELAY_SECONDS) && throughput > MINIMUM_RATE;
+        if is_congested && self.limit.is_none() {
+            let (rate, base_loss) = (throughput, CONGESTED_LOSS);
+            self.limit = Some(Limit {
+                rate,
+                capacity: rate,
+                growth_seconds: 0.0,
+                base_loss,
+                peak_throughput: rate,
+                loss_time: f64::MIN,
+                active_time: now,
+            });
+        }
+        let Some(limit) = &mut self.limit else { return false };
+        if is_congested {
+            limit.peak_throughput = limit.peak_throughput.max(throughput);
+        } else if throughput > 2.0 * limit.peak_throughput && self.delay < TARGET_DELAY_SECONDS {
+            // That congestion was not the load's: a client has reported false losses, or another process has had the core.
+            (self.limit, self.loss) = Default::default();
+            return false;
+        }
+        if is_congested || samples.has_deferral {
+            limit.active_time = now;
+        }
+        if self.loss.weight > LOSS_REQUEST_COUNT / 2.0 {
+            limit.base_loss =
+                (limit.base_loss + BASE_LOSS_GROWTH * step).min(loss + 1.0 / self.loss.weight.sqrt());
+        }
+        // About half of the throughput is replies, of which the node cannot know whether they arrived.
+        let delivered_rate = throughput
+            * (1.0
+                - 0.5 * (self.recent_loss.get_value() - limit.base_loss.min(CONGESTED_LOSS / 3.0)).max(0.0));
+        if is_lossy {
+            (limit.rate, limit.loss_time, limit.growth_seconds) = (0.9 * delivered_rate, now, 0.0);
+            limit.capacity = limit.capacity.min(limit.rate.max(0.7 * limit.capacity));
+            self.loss = Mean::default();
+        } else if self.delay > TARGET_DELAY_SECONDS {
+            limit.rate += step / THROUGHPUT_SECONDS * (delivered_rate - limit.rate);
+            limit.growth_seconds = 0.0;
+        } else if limit.rate < 1.2 * throughput && now < limit.active_time + 1.0 {
+            let idleness = 1.0 - self.delay / TARGET_DELAY_SECONDS;
+            limit.growth_seconds += step * idleness;
+            let growth =
+                (FIRST_GROWTH * (limit.growth_seconds / DOUBLING_SECONDS).exp2()).min(MAXIMUM_GROWTH);
+            let recovery = (limit.capacity - limit.rate).max(0.0);
+            limit.rate += step * idleness * (growth * limit.rate + recovery + FAIR_GROWTH_PACKETS);
+        } else {
+            limit.growth_seconds = (limit.growth_seconds - step).max(0.0);
+        }
+        limit.rate = limit.rate.max(MINIMUM_RATE);
+        limit.capacity =
+            limit.rate.max(limit.capacity + step / CAPACITY_SECONDS * (limit.rate - limit.capacity));
+        self.limit.take_if(|limit| now >= limit.active_time + LIMIT_SECONDS);
+        is_congested
+    }
+}

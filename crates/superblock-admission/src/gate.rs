@@ -1,0 +1,452 @@
+//! The decision for each hello, request and connection.
+
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    net::SocketAddr,
+    time::Duration,
+};
+
+use superblock_wire::{
+    Ticket,
+    datagram::{Cookie, CookieFields, CookieKey, CookieKind, DatagramRequest, MAXIMUM_WAIT, RequestFlags},
+};
+
+use crate::{
+    SESSION_PACKETS,
+    bucket::{Bucket, Class},
+    busy::BusyDetector,
+    calendar::{Calendar, Queue},
+    controller::Controller,
+    marks::OverloadMarks,
+    tables::{Session, SessionTable, SourceTable, Usage, compute_age, convert_to_milliseconds},
+};
+
+/// The interval of [`Gate::update_rate`] while the node has clients.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// The packets of a connection up to its first response, with the key exchange as its equivalent in packets.
+pub const CONNECTION_PACKETS: usize = 16;
+
+/// A relay request, and its reply.
+const RELAY_PACKETS: f64 = 3.0;
+/// The packets of an admitted connection after [`CONNECTION_PACKETS`].
+const STREAM_PACKETS: f64 = 12.0;
+/// One admission buys this many packets, within [`SESSION_SECONDS`]. An audit of a deep fork takes several admissions.
+const SESSION_PACKET_LIMIT: u16 = 400;
+const SESSION_SECONDS: f64 = 30.0;
+/// The requests of one session that count towards the loss.
+const LOSS_SAMPLE_LIMIT: u16 = 6;
+/// With a shorter wait, a hello's sender books for itself at its first request.
+const SHORT_WAIT_SECONDS: f64 = 0.25;
+/// Otherwise one hello in this many gets no ticket, and books for all of them once its address is proven.
+const SAMPLE_WEIGHT: u16 = 8;
+/// After any wait a wallet sends one request and not two, which halves the cost of deferring it.
+const SAMPLE_WAIT: Duration = Duration::from_millis(1);
+/// A ticket that comes too late leaves the node idle, and one that comes too early only costs one more exchange.
+const OVERBOOKING: f64 = 1.0;
+/// The expected remaining duration of a burst of hellos.
+const BURST_SECONDS: f64 = 12.0;
+/// The longest wait while the capacity is unknown.
+const SEARCH_WAIT_SECONDS: f64 = 2.0;
+/// About the time from a hello's reply to the first request.
+const ROUND_TRIP_SECONDS: f64 = 0.3;
+
+/// A keyed hash of a client's IPv4 address or IPv6 prefix.
+pub type SourceHash = u64;
+
+/// What a node does with a request that has a cookie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// It answers the request.
+    Serve,
+    /// It answers with the ticket.
+    Wait(Ticket),
+    /// It sends nothing, because the client accepts no wait.
+    Drop,
+    /// The cookie is not valid for the address.
+    Invalid,
+}
+
+/// Packets that a node has received or sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    /// Any that the gate does not admit: hellos, claims, waits, handshakes and invalid datagrams.
+    Ungated,
+    /// A served data request and its replies.
+    Data,
+    /// A served query and its replies.
+    Query,
+    /// The other packets of admitted sessions.
+    Other,
+}
+
+/// The state of a [`Gate`], for operators.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct GateStatus {
+    /// The plain syncs that it admits in a second. `None` while it admits all.
+    pub session_rate: Option<f64>,
+    /// The time until the last ticket is due.
+    pub wait: Duration,
+    /// The first hellos of calls, per second.
+    pub hello_rate: f64,
+    /// The smoothed delay of the node.
+    pub delay: Duration,
+    /// Whether wallets should take their claims through the relay.
+    pub is_busy: bool,
+    /// Lengthens the time between two relay batches that are far from full, if it exceeds 1.
+    pub batch_factor: f64,
+}
+
+/// The admission of one node. Each `now` is the time on one monotonic clock.
+pub struct Gate {
+    cookie_key: CookieKey,
+    controller: Controller,
+    bucket: Bucket,
+    calendar: Calendar,
+    sessions: SessionTable,
+    sources: SourceTable,
+    update_time: f64,
+    serial: u16,
+    /// The hellos that have found a long wait.
+    deferred_hello_count: u16,
+    /// The packets of the sessions that hellos have been promised in the last round trip.
+    promised_packet_count: f64,
+    /// The mean packets of a data request and of a query, with their replies.
+    data_packets: f64,
+    query_packets: f64,
+    busy: BusyDetector,
+    marks: OverloadMarks,
+}
+
+/// A request with a proven address.
+struct Arrival {
+    address: SocketAddr,
+    source: SourceHash,
+    /// `None` for a connection without a valid one.
+    cookie: Option<(Cookie, CookieFields)>,
+    flags: RequestFlags,
+    packet_count: f64,
+}
+
+impl Gate {
+    /// `cookie_key` is that of the node's other cookies.
+    pub fn new(cookie_key: CookieKey) -> Self {
+        Self {
+            cookie_key,
+            controller: Controller::default(),
+            bucket: Bucket::default(),
+            calendar: Calendar::default(),
+            sessions: SessionTable::new(),
+            sources: SourceTable::new(),
+            update_time: 0.0,
+            serial: 0,
+            deferred_hello_count: 0,
+            promised_packet_count: 0.0,
+            data_packets: SESSION_PACKETS - RELAY_PACKETS,
+            query_packets: SESSION_PACKETS,
+            busy: BusyDetector::new(),
+            marks: OverloadMarks::new(),
+        }
+    }
+
+    fn get_session_packets(&self) -> f64 {
+        RELAY_PACKETS + self.data_packets
+    }
+
+    /// Returns the packets a second at which tickets are booked, or `None` if the gate is open.
+    fn refill_bucket(&mut self, now: f64) -> Option<f64> {
+        match self.controller.get_rates() {
+            Some(rates) => self.bucket.refill_tokens(now, rates),
+            None => self.bucket.fill_tokens(),
+        }
+        Some(OVERBOOKING * self.controller.get_capacity()?)
+    }
+
+    fn take_serial(&mut self) -> u16 {
+        self.serial = self.serial.wrapping_add(1);
+        self.serial
+    }
+
+    fn create_ticket(&self, fields: CookieFields, address: SocketAddr, now: Duration) -> Ticket {
+        Ticket::new(self.cookie_key.create_cookie(fields, address), fields.time.saturating_sub(now))
+    }
+
+    /// Returns a due time. Tickets are spread over `spread` after `wait`, because many can find the calendar in one state.
+    fn draw_due_time(&self, now: f64, wait: f64, spread: f64) -> Duration {
+        let wait = wait + spread * (f64::from(self.serial) * 0.618_033_988_749_895).fract();
+        let limit =
+            if self.controller.is_searching() { SEARCH_WAIT_SECONDS } else { MAXIMUM_WAIT.as_secs_f64() };
+        let wait = if wait > limit { limit * (1.0 - 0.5 * wait.fract()) } else { wait };
+        // A cookie has hundredths of a second.
+        Duration::from_millis(10 * ((now + wait) * 100.0).floor() as u64 + 10)
+    }
+
+    /// Returns the ticket for a hello, or `None` if its wait would exceed `wait_limit_ms`. The address can be forged, so
+    /// this takes no token and books nothing.
+    pub fn answer_hello(
+        &mut self,
+        now: Duration,
+        address: SocketAddr,
+        source: SourceHash,
+        wait_limit_ms: Option<u32>,
+    ) -> Option<Ticket> {
+        let (seconds, session_packets) = (now.as_secs_f64(), self.get_session_packets());
+        self.busy.hello_count += f64::from(wait_limit_ms.is_none());
+        let mut fields = CookieFields { kind: CookieKind::Hello, time: now, serial: self.take_serial() };
+        if let Some(capacity) = self.refill_bucket(seconds) {
+            let usage = self.sources.get_usage(source, seconds);
+            let wait = self.calendar.get_wait(Queue::select(usage, capacity), seconds);
+            if self.bucket.count_spare_packets(usage) > self.promised_packet_count + session_packets {
+                self.promised_packet_count += session_packets;
+            } else if wait_limit_ms
+                .is_some_and(|limit| 1000.0 * wait.max(SHORT_WAIT_SECONDS) > f64::from(limit))
+            {
+                return None;
+            } else if wait > SHORT_WAIT_SECONDS {
+                self.deferred_hello_count = self.deferred_hello_count.wrapping_add(1);
+                (fields.kind, fields.time) = (CookieKind::Sample, now + SAMPLE_WAIT);
+                if !self.deferred_hello_count.is_multiple_of(SAMPLE_WEIGHT) {
+                    let spread =
+                        (2.0 * f64::from(SAMPLE_WEIGHT) * session_packets / capacity).max(wait.min(1.0));
+                    (fields.kind, fields.time) =
+                        (CookieKind::Ticket, self.draw_due_time(seconds, wait, spread));
+                }
+            }
+        }
+        Some(self.create_ticket(fields, address, now))
+            .filter(|ticket| wait_limit_ms.is_none_or(|limit| ticket.wait_ms <= limit))
+    }
+
+    /// Decides on a datagram that has a cookie.
+    pub fn admit_datagram(
+        &mut self,
+        now: Duration,
+        address: SocketAddr,
+        source: SourceHash,
+        request: &DatagramRequest,
+        flags: RequestFlags,
+    ) -> Decision {
+        let cookie = self.read_cookie(request.get_cookie(), address, now);
+        if cookie.is_none() {
+            return Decision::Invalid;
+        }
+        let packet_count = match request {
+            DatagramRequest::Data { .. } => self.data_packets,
+            DatagramRequest::Query { .. } => self.query_packets,
+            _ => RELAY_PACKETS,
+        };
+        self.admit_arrival(now, &Arrival { address, source, cookie, flags, packet_count })
+    }
+
+    /// Decides on a connection whose hello has `cookie`. The ticket of an admitted one has no wait.
+    pub fn admit_connection(
+        &mut self,
+        now: Duration,
+        address: SocketAddr,
+        source: SourceHash,
+        cookie: Option<Cookie>,
+    ) -> Ticket {
+        let (cookie, flags) = (self.read_cookie(cookie, address, now), RequestFlags::default());
+        let flags = RequestFlags { accepts_wait: true, ..flags };
+        let arrival = Arrival { address, source, cookie, flags, packet_count: STREAM_PACKETS };
+        if let Decision::Wait(ticket) = self.admit_arrival(now, &arrival) {
+            return ticket;
+        }
+        let cookie = cookie.map_or_else(
+            || {
+                let fields = CookieFields { kind: CookieKind::Hello, time: now, serial: self.take_serial() };
+                let cookie = self.cookie_key.create_cookie(fields, address);
+                let time = convert_to_milliseconds(now.as_secs_f64());
+                let session = Session::Admitted { time, packet_count: 0, request_count: 1 };
+                self.sessions.insert_session(hash_session(source, cookie), session);
+                cookie
+            },
+            |(cookie, _)| cookie,
+        );
+        Ticket::new(cookie, Duration::ZERO)
+    }
+
+    fn read_cookie(
+        &self,
+        cookie: Option<Cookie>,
+        address: SocketAddr,
+        now: Duration,
+    ) -> Option<(Cookie, CookieFields)> {
+        cookie.zip(self.cookie_key.read_cookie(cookie?, address, now))
+    }
+
+    fn admit_arrival(&mut self, now: Duration, arrival: &Arrival) -> Decision {
+        let (seconds, &Arrival { address, source, cookie, flags, packet_count }) =
+            (now.as_secs_f64(), arrival);
+        let capacity = self.refill_bucket(seconds);
+        let usage = self.sources.add_usage(source, seconds, packet_count);
+        let hash = cookie.map(|(cookie, _)| hash_session(source, cookie));
+        let kind = cookie.map(|(_, fields)| fields.kind);
+        let next_kind = if kind.is_some_and(|kind| kind.is_ticket() || kind == CookieKind::Claim) {
+            CookieKind::SecondTicket
+        } else {
+            CookieKind::Ticket
+        };
+        let mut class = match kind {
+            None => Class::Connection,
+            Some(CookieKind::Monitor) => return Decision::Serve,
+            Some(CookieKind::Hello | CookieKind::Sample) => Class::Arrival,
+            Some(CookieKind::Ticket) => Class::DueTicket,
+            Some(CookieKind::Claim | CookieKind::SecondTicket) => Class::Continuation,
+        };
+        let defer_request = |ticket| if flags.accepts_wait { Decision::Wait(ticket) } else { Decision::Drop };
+        if let Some((cookie, fields)) =
+            cookie.filter(|(_, fields)| fields.time > now + Duration::from_millis(20))
+        {
+            return defer_request(Ticket::new(cookie, fields.time - now));
+        }
+        let session = hash.and_then(|hash| self.sessions.find_session(hash));
+        match (session, hash) {
+            (Some(Session::Admitted { time, packet_count: used_count, request_count }), Some(hash)) => {
+                let age = compute_age(time, seconds);
+                if used_count < SESSION_PACKET_LIMIT && age < SESSION_SECONDS {
+                    let (used_count, request_count) =
+                        (used_count + packet_count.ceil() as u16, request_count + 1);
+                    self.sessions.insert_session(
+                        hash,
+                        Session::Admitted { time, packet_count: used_count, request_count },
+                    );
+                    self.bucket.take_tokens(packet_count);
+                    if request_count <= LOSS_SAMPLE_LIMIT {
+                        self.record_request(seconds, source, flags);
+                    }
+                    return Decision::Serve;
+                }
+                class = if age < SESSION_SECONDS { Class::Continuation } else { Class::Arrival };
+            }
+            // The request has left together with the one that got the ticket, or that reply was lost.
+            (Some(Session::Deferred { due_time, serial }), _) if compute_age(due_time, seconds) < 0.0 => {
+                let time = Duration::from_millis(
+                    now.as_millis() as u64 + u64::from(due_time.wrapping_sub(now.as_millis() as u32)),
+                );
+                return defer_request(self.create_ticket(
+                    CookieFields { kind: next_kind, time, serial },
+                    address,
+                    now,
+                ));
+            }
+            _ => {}
+        }
+        if !flags.accepts_wait {
+            class = Class::Legacy;
+        } else if kind.is_some_and(CookieKind::is_ticket) && usage.count_doublings() > 0.0 {
+            class = Class::HeavyTicket;
+        }
+
+        let booked_packets = self.get_session_packets().max(packet_count);
+        if session.is_none() && kind.is_some_and(CookieKind::is_ticket) {
+            self.calendar.record_due_ticket(booked_packets);
+        }
+        let is_admitted = self.bucket.admit_session(class, usage, packet_count);
+        // The other hellos of a sample have their tickets, even if it is admitted.
+        let sample_count =
+            if kind == Some(CookieKind::Sample) && session.is_none() { SAMPLE_WEIGHT - 1 } else { 0 };
+        let booking_count = f64::from(sample_count) + f64::from(!is_admitted && flags.accepts_wait);
+        let wait = capacity.filter(|_| booking_count > 0.0).map(|capacity| {
+            let queue = select_queue(usage, capacity, kind == Some(CookieKind::Claim));
+            // The hellos that take part of the capacity now probably continue for a while.
+            let hello_share = (-self.calendar.get_wait(queue, seconds) / BURST_SECONDS).exp();
+            let rate = (capacity - hello_share * self.controller.get_ungated_rate()).max(0.2 * capacity);
+            self.calendar.book_packets(queue, seconds, booking_count * booked_packets, rate)
+        });
+        if is_admitted || capacity.is_none() {
+            let (time, packet_count) = (convert_to_milliseconds(seconds), packet_count.ceil() as u16);
+            hash.inspect(|hash| {
+                self.sessions
+                    .insert_session(*hash, Session::Admitted { time, packet_count, request_count: 1 })
+            });
+            self.busy.session_count += f64::from(class != Class::Continuation);
+            self.record_request(seconds, source, flags);
+            return Decision::Serve;
+        }
+        self.controller.samples.has_deferral = true;
+        self.record_setback(seconds, source);
+        let Some(wait) = wait.filter(|_| flags.accepts_wait) else { return Decision::Drop };
+        let serial = self.take_serial();
+        let time = self.draw_due_time(seconds, wait.max(0.05), wait.min(1.0));
+        let session = Session::Deferred { due_time: time.as_millis() as u32, serial };
+        hash.inspect(|hash| self.sessions.insert_session(*hash, session));
+        Decision::Wait(self.create_ticket(CookieFields { kind: next_kind, time, serial }, address, now))
+    }
+
+    fn record_request(&mut self, now: f64, source: SourceHash, flags: RequestFlags) {
+        if flags.follows_loss {
+            self.record_setback(now, source);
+        }
+        self.controller.samples.request_count += 1.0;
+        self.controller.samples.loss_count += f64::from(flags.follows_loss);
+    }
+
+    /// Records work that the node has done. For [`Traffic::Data`] and [`Traffic::Query`], it is that of one request.
+    pub fn record_traffic(&mut self, traffic: Traffic, packet_count: usize) {
+        let packet_count = packet_count as f64;
+        self.controller.samples.packet_count += packet_count;
+        match traffic {
+            Traffic::Ungated => self.controller.samples.ungated_packet_count += packet_count,
+            Traffic::Data => self.data_packets += (packet_count - self.data_packets) / 128.0,
+            Traffic::Query => self.query_packets += (packet_count - self.query_packets) / 32.0,
+            Traffic::Other => {}
+        }
+    }
+
+    /// Records that the node has dropped a request of `source` for lack of time.
+    pub fn record_drop(&mut self, now: Duration, source: SourceHash) {
+        self.record_setback(now.as_secs_f64(), source);
+    }
+
+    fn record_setback(&mut self, now: f64, source: SourceHash) {
+        let total_usage = Usage::from_session_rate(self.busy.get_session_rate());
+        self.marks.record_setback(now, source, self.sources.get_usage(source, now), total_usage);
+    }
+
+    /// Returns whether a claim for `source` gets the overload mark.
+    pub fn has_overload_mark(&self, now: Duration, source: SourceHash) -> bool {
+        self.marks.is_marked(now.as_secs_f64(), source)
+    }
+
+    /// Adapts the rate. `delay` is how long a request of a light source has lately waited for the node's attention.
+    pub fn update_rate(&mut self, now: Duration, delay: Duration) -> GateStatus {
+        let now = now.as_secs_f64();
+        // An idle node makes no update.
+        let duration = (now - std::mem::replace(&mut self.update_time, now)).max(0.001);
+        if self.controller.update_rate(now, duration, delay.as_secs_f64()) {
+            self.bucket.discard_surplus();
+        }
+        match self.refill_bucket(now) {
+            Some(capacity) => {
+                self.calendar.update_attendance(now, duration, capacity, self.bucket.has_spare_tokens())
+            }
+            None => self.calendar = Calendar::default(),
+        }
+        self.promised_packet_count *= (-duration / ROUND_TRIP_SECONDS).exp();
+
+        self.busy.update_rates(now, duration, self.controller.is_strained());
+        let gated_rate = self.controller.get_rates().map(|rates| rates.gated);
+        GateStatus {
+            session_rate: gated_rate.map(|rate| rate / self.get_session_packets()),
+            wait: Duration::from_secs_f64(self.calendar.get_longest_wait(now)),
+            hello_rate: self.busy.get_hello_rate(),
+            delay: Duration::from_secs_f64(self.controller.get_delay()),
+            is_busy: gated_rate.is_some() || self.busy.is_busy() || self.marks.is_marked_for_all(now),
+            batch_factor: self.busy.get_batch_factor(),
+        }
+    }
+}
+
+fn select_queue(usage: Usage, capacity: f64, is_continuation: bool) -> Queue {
+    match Queue::select(usage, capacity) {
+        _ if is_continuation && usage.get_rate() < 2.0 * capacity => Queue::Continuation,
+        queue => queue,
+    }
+}
+
+/// `source` is keyed, and the cookie's MAC is too.
+fn hash_session(source: SourceHash, cookie: Cookie) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    (source, cookie).hash(&mut hasher);
+    hasher.finish()
+}

@@ -1,0 +1,126 @@
+//! The real gate of a node, in front of the responders of a [`SimulatedPeer`](crate::SimulatedPeer).
+
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    time::Duration,
+};
+
+use superblock_admission::{BUSY_HELLO_RATE, Decision, Gate, GateStatus, SourceHash, TICK_INTERVAL, Traffic};
+use superblock_testkit::adversary::Action;
+use superblock_wire::{
+    EntryStatus, Response, StreamHello, Ticket,
+    datagram::{CookieKey, DatagramReply, DatagramRequest, RequestFlags, set_overload_mark},
+    decode, encode,
+};
+
+use crate::honest_node::{CLIENT_ADDRESS, create_cookie_secret};
+
+pub(super) struct Admission {
+    gate: Gate,
+    status: GateStatus,
+    /// The real phones that one simulated phone stands for.
+    scale: u32,
+    update_time: Duration,
+    /// The sum and the number of the times that admitted datagrams have waited since the last update.
+    queue_delays: (Duration, u32),
+}
+
+/// Each phone is a source, although the cookies of all have one address.
+fn hash_source(phone: usize) -> SourceHash {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(phone as u64)
+}
+
+impl Admission {
+    pub fn new(restart_count: usize, scale: u32) -> Self {
+        let gate = Gate::new(CookieKey(create_cookie_secret(restart_count)));
+        Self {
+            gate,
+            status: GateStatus::default(),
+            scale,
+            update_time: Duration::ZERO,
+            queue_delays: Default::default(),
+        }
+    }
+
+    /// Updates the gate if that is due. `job_time` is the part of a delay that only the scale causes.
+    pub fn update_rate(&mut self, now: Duration, timer_delay: Duration, job_time: Duration) {
+        if now >= self.update_time {
+            let (delay_sum, delay_count) = std::mem::take(&mut self.queue_delays);
+            let delay = (timer_delay + delay_sum / delay_count.max(1)).saturating_sub(job_time);
+            (self.status, self.update_time) = (self.gate.update_rate(now, delay), now + TICK_INTERVAL);
+        }
+    }
+
+    pub fn record_queue_delay(&mut self, delay: Duration) {
+        self.queue_delays = (self.queue_delays.0 + delay, self.queue_delays.1 + 1);
+    }
+
+    pub fn record_traffic(&mut self, traffic: Traffic, packet_count: usize) {
+        self.gate.record_traffic(traffic, packet_count);
+    }
+
+    pub fn record_drop(&mut self, now: Duration, phone: usize) {
+        self.gate.record_drop(now, hash_source(phone));
+    }
+
+    pub fn admit_datagram(
+        &mut self,
+        now: Duration,
+        phone: usize,
+        request: &DatagramRequest,
+        flags: RequestFlags,
+    ) -> Decision {
+        self.gate.admit_datagram(now, CLIENT_ADDRESS, hash_source(phone), request, flags)
+    }
+
+    pub fn admit_connection(&mut self, now: Duration, phone: usize, hello: StreamHello) -> Ticket {
+        self.gate.admit_connection(now, CLIENT_ADDRESS, hash_source(phone), hello.cookie)
+    }
+
+    fn complete_status(&self, status: EntryStatus, ticket: Ticket) -> EntryStatus {
+        let is_busy =
+            self.status.is_busy || self.status.hello_rate * f64::from(self.scale) >= BUSY_HELLO_RATE;
+        EntryStatus { ticket, is_busy, ..status }
+    }
+
+    /// Gives the responder's `reply` to `request` the gate's ticket or overload mark. Returns false if it is not sent.
+    pub fn complete_datagram(
+        &mut self,
+        now: Duration,
+        phone: usize,
+        request: &DatagramRequest,
+        reply: &mut Vec<u8>,
+    ) -> bool {
+        match *request {
+            DatagramRequest::Hello { tag, wait_limit_ms, .. } => {
+                let Some(DatagramReply::Hello { status, .. }) = DatagramReply::decode(reply) else {
+                    return true;
+                };
+                let Some(ticket) =
+                    self.gate.answer_hello(now, CLIENT_ADDRESS, hash_source(phone), wait_limit_ms)
+                else {
+                    return false;
+                };
+                *reply = DatagramReply::Hello { tag, status: self.complete_status(status, ticket) }.encode();
+            }
+            _ if self.gate.has_overload_mark(now, hash_source(phone)) => set_overload_mark(reply),
+            _ => {}
+        }
+        true
+    }
+
+    /// Gives the responses to a message with a hello the gate's `ticket`.
+    pub fn complete_responses(&self, ticket: Ticket, actions: &mut Vec<Action>) {
+        for action in actions.iter_mut() {
+            if let Some(Ok(Response::Hello(status))) = action.get_message().map(decode) {
+                let status = self.complete_status(status, ticket);
+                *action = Action::Send(encode(&if ticket.wait_ms > 0 {
+                    Response::Wait(status)
+                } else {
+                    Response::Hello(status)
+                }));
+            }
+        }
+        actions.extend((ticket.wait_ms > 0).then_some(Action::Close));
+    }
+}
