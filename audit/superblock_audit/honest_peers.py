@@ -104,7 +104,7 @@ def compute_decision_time(call: Json) -> float:
     """Returns a lower bound. The reported duration can only raise it above the time of the wallet's last request."""
     if not has_only_sync_traffic(call):
         return float(call["start"])
-    packets = (packet for link in call["links"] for packet in link["packets"])
+    packets = (packet for link in call["links"] for packet in link["packets"] + link.get("entry_packets", []))
     request_times = [time for time, event, byte_count, _ in packets if event == "request" and byte_count]
     return float(max([call["start"] + call["sync"].get("elapsed_ms", 0) / 1000, *request_times]))
 

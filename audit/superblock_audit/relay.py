@@ -19,6 +19,9 @@ RELAY_REQUEST = 0x14
 CLAIM_REPLY = 0x91
 KNOWN_TIPS_REPLY = 0x94
 DATA_REPLY = 0x92
+ADMISSION_REPLIES = (0x95, 0x97)
+# A hello is a claim request in which these bytes follow the nonce.
+HELLO_MARKER, HELLO_MARKER_OFFSET = bytes([0, 2]), HEADER_BYTES + 16
 MAXIMUM_CLAIM_BYTES = 202
 # The field `tcpi_last_data_sent` of Linux's `struct tcp_info`, in milliseconds.
 LAST_DATA_SENT = struct.Struct("44xI")
@@ -57,6 +60,8 @@ class Relay:
         host, port = address.rsplit(":", 1)
         self._node_address, self._fault = (socket.gethostbyname(host), int(port)), fault
         self._packets: list[tuple[float, str, int, int]] = []
+        self._entry_packets: list[tuple[float, str, int, int]] = []
+        self._hello_tags: set[bytes] = set()
         self._recorded_datagrams: list[tuple[float, str]] = []
         self._claim_datagrams: list[tuple[float, str]] = []
         self._relay_headers: set[bytes] = set()
@@ -81,6 +86,9 @@ class Relay:
 
         The events are `request`, `reply`, `close` by the wallet and `failure` of the node. The requests for
         other peers' claims and their replies are also recorded whole, and so is each claim by datagram.
+
+        `entry_packets` are the datagrams of admission, and all that precede the first request for the node's claim.
+        An entry need not be drawn, so they neither start its window nor count as its answer.
         """
         return {
             "node": get_key(self._keys),
@@ -89,6 +97,7 @@ class Relay:
             "is_cut": self._reply_count > self._fault.reply_limit,
             "has_claim_request": self._has_claim_request,
             "packets": self._packets,
+            "entry_packets": self._entry_packets,
             "relay_datagrams": self._recorded_datagrams,
             "claim_datagrams": self._claim_datagrams,
         }
@@ -99,16 +108,25 @@ class Relay:
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
     def _record_packet(self, event: str, channel: int, data: bytes = b"") -> None:
-        self._packets.append((time.time(), event, len(data), channel))
-        if channel == DATAGRAM_CHANNEL:
-            self._has_claim_request |= event == "request" and data[0] == CLAIM_REQUEST
-            is_relay_request = event == "request" and data[0] == RELAY_REQUEST
-            if is_relay_request:
-                self._relay_headers.add(bytes([DATA_REPLY]) + data[1:HEADER_BYTES])
-            if is_relay_request or data[:HEADER_BYTES] in self._relay_headers:
-                self._recorded_datagrams.append((time.time(), data.hex()))
-            if event == "reply" and data.startswith((bytes([CLAIM_REPLY]), bytes([KNOWN_TIPS_REPLY]))):
-                self._claim_datagrams.append((time.time(), data[HEADER_BYTES:][:MAXIMUM_CLAIM_BYTES].hex()))
+        is_for_entry = channel == DATAGRAM_CHANNEL and not self._record_datagram(event == "request", data)
+        (self._entry_packets if is_for_entry else self._packets).append((time.time(), event, len(data), channel))
+
+    def _record_datagram(self, is_request: bool, data: bytes) -> bool:
+        """Returns whether the datagram concerns the node as a peer."""
+        kind, tag = data[0] if data else 0, data[1:HEADER_BYTES]
+        if is_request and kind == CLAIM_REQUEST and data.startswith(HELLO_MARKER, HELLO_MARKER_OFFSET):
+            self._hello_tags.add(tag)
+        if tag in self._hello_tags or (not is_request and kind in ADMISSION_REPLIES):
+            return False
+        self._has_claim_request |= is_request and kind == CLAIM_REQUEST
+        is_relay_request = is_request and kind == RELAY_REQUEST
+        if is_relay_request:
+            self._relay_headers.add(bytes([DATA_REPLY]) + tag)
+        if is_relay_request or data[:HEADER_BYTES] in self._relay_headers:
+            self._recorded_datagrams.append((time.time(), data.hex()))
+        if not is_request and kind in (CLAIM_REPLY, KNOWN_TIPS_REPLY):
+            self._claim_datagrams.append((time.time(), data[HEADER_BYTES:][:MAXIMUM_CLAIM_BYTES].hex()))
+        return self._has_claim_request
 
     async def _admit_reply(self, channel: int, data: bytes, request_time: float) -> bool:
         """Waits for the fault's delay, and returns whether `data` is to be forwarded."""
