@@ -125,7 +125,7 @@ impl Directory {
         let peer =
             (first_index..self.peers.len()).find(|peer| self.peers[*peer][0].listed.key == address.key);
         let peer = peer.unwrap_or_else(|| {
-            self.peers.push(Vec::new());
+            self.peers.push(Vec::with_capacity(1));
             self.peers.len() - 1
         });
         self.peers[peer].push(Replica::new(address.clone()));

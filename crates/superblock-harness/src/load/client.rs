@@ -192,6 +192,7 @@ impl GroupContext {
         let mut session = Session::new(&network.consensus, &addresses, environment)
             .with_roles(&self.get_roles())
             .with_tickets(phone.tickets.clone());
+        drop(addresses);
         let machine = session.create_sync(phone.options.clone(), session.build_candidate_list(), stored);
         let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
         record.end_us = get_unix_micros();
