@@ -152,10 +152,11 @@ impl Client {
                     has_resent = queries.round_trip_count > round_trip_count;
                 }
             }
-            let trigger = match verified {
-                _ if !has_drawn => return Ok(()),
-                Some(_) => ListTrigger::VerifiedSync(&outcome.peers),
-                None => queries.draw_shipped_sources(list, &outcome.peers),
+            let trigger = match outcome.result {
+                Ok(_) => ListTrigger::VerifiedSync(&outcome.peers),
+                Err(UndecidedReason::Overloaded) => return Ok(()),
+                Err(_) if !has_drawn => return Ok(()),
+                Err(_) => queries.draw_shipped_sources(list, &outcome.peers),
             };
             queries.update_list(&mut state, trigger).await
         }

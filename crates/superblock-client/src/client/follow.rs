@@ -22,7 +22,7 @@ use super::{
     watchlist::Watchlist,
 };
 use crate::{
-    ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport,
+    ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport, UndecidedReason,
     environment::create_generator, io::Session,
 };
 
@@ -56,6 +56,8 @@ pub struct Follower<'a> {
     /// The peers of the last sync that may be polled.
     poll_peers: Vec<PeerAddress>,
     missed_poll_count: u32,
+    /// The syncs and polls in a row that have found the nodes busy. Each doubles the time to the next poll.
+    busy_count: u32,
     /// The poll that started the next sync.
     announcement: Option<Announcement>,
     /// The peers that are not polled, each until a clock reading.
@@ -70,6 +72,11 @@ pub struct Follower<'a> {
 fn compute_wake_time(client: &Client, delay: Duration) -> Duration {
     let jitter = delay.mul_f64(create_generator().random_range(0.0..0.2));
     client.get_time().saturating_add(delay.saturating_sub(jitter))
+}
+
+fn compute_poll_time(client: &Client, interval: Duration, busy_count: u32) -> Duration {
+    let delay = interval.saturating_mul(2_u32.saturating_pow(busy_count)).min(SYNC_PERIOD.max(interval));
+    compute_wake_time(client, delay)
 }
 
 impl Client {
@@ -114,6 +121,7 @@ impl<'a> Follower<'a> {
             failure_count: 0,
             poll_peers: Vec::new(),
             missed_poll_count: 0,
+            busy_count: 0,
             announcement: None,
             penalties: HashMap::new(),
             last_sends: Vec::new(),
@@ -219,10 +227,16 @@ impl<'a> Follower<'a> {
             }
         }
         self.penalties.retain(|_, end_time| now < *end_time);
-        let is_offline = tip.is_none() && !report.peers.is_empty() && report.count_answered_peers() == 0;
+        let is_overloaded = report.result == Err(UndecidedReason::Overloaded);
+        let is_busy = is_overloaded || !report.queued_duration.is_zero();
+        self.busy_count = if is_busy { self.busy_count.saturating_add(1) } else { 0 };
+        let is_offline =
+            tip.is_none() && !is_overloaded && !report.peers.is_empty() && report.count_answered_peers() == 0;
         let factor = 2_u32.saturating_pow(self.failure_count);
         let delay = match tip {
             Some(_) => SYNC_PERIOD,
+            // The retry uses the ticket.
+            None if is_overloaded => Duration::ZERO,
             None if is_offline => SYNC_PERIOD.saturating_mul(factor).min(OFFLINE_SYNC_PERIOD),
             None => self.interval.saturating_mul(factor).min(SYNC_PERIOD),
         };
@@ -235,8 +249,11 @@ impl<'a> Follower<'a> {
         (self.last_tip, self.missed_poll_count) = (tip, 0);
         self.next_sync_time = compute_wake_time(&self.client, delay.max(self.interval));
         let needs_polls = delay > self.interval && !self.poll_peers.is_empty();
-        self.next_poll_time =
-            if needs_polls { compute_wake_time(&self.client, self.interval) } else { Duration::MAX };
+        self.next_poll_time = if needs_polls {
+            compute_poll_time(&self.client, self.interval, self.busy_count)
+        } else {
+            Duration::MAX
+        };
         let retry_time = now.saturating_add(report.retry_after.unwrap_or_default());
         self.next_sync_time = self.next_sync_time.max(retry_time);
         self.next_poll_time = self.next_poll_time.max(retry_time);
@@ -259,7 +276,7 @@ impl<'a> Follower<'a> {
                     _ = interruption.wait_for(|is_set| *is_set) => return None,
                     () = client.sleep_until(self.next_poll_time) => {}
                 }
-                self.next_poll_time = compute_wake_time(client, self.interval);
+                self.next_poll_time = compute_poll_time(client, self.interval, self.busy_count);
                 let peer = self
                     .poll_peers
                     .choose(&mut create_generator())
@@ -268,6 +285,13 @@ impl<'a> Follower<'a> {
                 session.interruption = Some(interruption.clone());
                 let announcement = client.poll_peer(peer, &mut session).await;
                 self.byte_count += session.count_bytes();
+                // Once the nodes are busy, an overload is the likelier cause of silence.
+                if announcement.as_ref().map_or(self.busy_count > 0, |announcement| announcement.is_busy) {
+                    self.busy_count = self.busy_count.saturating_add(1);
+                    self.next_poll_time = compute_poll_time(client, self.interval, self.busy_count);
+                } else if std::mem::take(&mut self.busy_count) > 0 {
+                    self.next_poll_time = compute_wake_time(client, self.interval);
+                }
                 let Some(announcement) = announcement else {
                     if *interruption.borrow() {
                         return None;

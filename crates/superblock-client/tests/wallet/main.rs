@@ -1,5 +1,6 @@
 //! Tests of the wallet API against mock peers that speak the real protocol.
 
+mod admission;
 mod blocks;
 mod datagrams;
 mod denials;

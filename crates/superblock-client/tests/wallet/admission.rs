@@ -1,0 +1,179 @@
+//! Calls that busy nodes tell to wait.
+
+use std::{
+    sync::{Arc, Mutex, atomic::Ordering},
+    time::Duration,
+};
+
+use superblock_client::{Client, ClientOptions, PaymentStatus, Phase, Progress, SendStatus, UndecidedReason};
+use superblock_wire::datagram::DatagramRequest;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{send::count_holders, support::*};
+
+const PAYMENT: &[u8] = b"pay 5";
+const WAIT: Duration = Duration::from_secs(20);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn create_network() -> TestNetwork {
+    let network = TestNetwork::new(24);
+    network.set_round_trip(Duration::from_millis(100));
+    network
+}
+
+fn set_wait(peers: &[Arc<MockPeer>], wait: Duration) {
+    peers.iter().for_each(|peer| *peer.admission_time.lock().unwrap() = Some(Instant::now() + wait));
+}
+
+fn count_traffic(network: &TestNetwork) -> (usize, u64) {
+    (network.list_datagrams().len(), network.count_connections())
+}
+
+/// Returns a client, and the waits that its progress events name.
+fn open_with_waits(network: &TestNetwork, options: ClientOptions) -> (Client, Arc<Mutex<Vec<Duration>>>) {
+    let waits = Arc::new(Mutex::new(Vec::new()));
+    let shared_waits = waits.clone();
+    let on_progress = Some(Arc::new(move |progress: Progress| {
+        assert_eq!(progress.network_failure, None);
+        shared_waits.lock().unwrap().extend(progress.expected_wait);
+    }) as _);
+    (network.open_with_options(ClientOptions { on_progress, ..options }), waits)
+}
+
+/// Asserts that `call` sends nothing from the third to the last second of [`WAIT`]. Returns its traffic until then too.
+async fn run_during_wait<T>(network: &TestNetwork, call: impl Future<Output = T>) -> (T, (usize, u64)) {
+    tokio::join!(call, async {
+        sleep(3 * SECOND).await;
+        let traffic = count_traffic(network);
+        sleep(WAIT - 4 * SECOND).await;
+        assert_eq!(count_traffic(network), traffic);
+        traffic
+    })
+}
+
+#[track_caller]
+fn assert_near(actual: Duration, expected: Duration) {
+    assert!(actual.abs_diff(expected) < SECOND, "{actual:?}, expected {expected:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_waits_in_silence_and_is_then_served() {
+    for (build_options, (datagram_limit, connection_limit)) in TRANSPORTS.into_iter().zip([(4, 0), (0, 8)]) {
+        let network = create_network();
+        set_wait(&network.peers, WAIT);
+        let (client, waits) = open_with_waits(&network, build_options(&network));
+        let (report, traffic) = run_during_wait(&network, client.send(PAYMENT, TIMEOUT)).await;
+        let report = report.unwrap();
+        assert!(traffic.0 <= datagram_limit && traffic.1 <= connection_limit, "{traffic:?}");
+        assert_eq!((report.accepted_peer_count, report.asked_peer_count, &report.reason), (8, 8, &None));
+        assert_eq!(network.count_connections(), traffic.1 + 8);
+        assert_near(report.queued_duration, WAIT);
+        assert_near(waits.lock().unwrap()[0], WAIT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_send_says_so_at_once_and_stays_stored() {
+    for build_options in TRANSPORTS {
+        let network = create_network();
+        set_wait(&network.peers, WAIT);
+        let client = network.open_with_options(build_options(&network));
+        let report = client.send(PAYMENT, WAIT / 2).await.unwrap();
+        assert_eq!(
+            (report.status, &report.reason),
+            (SendStatus::Unknown, &Some(UndecidedReason::Overloaded))
+        );
+        assert!(report.elapsed < 2 * SECOND && network.count_connections() <= 8, "{report:?}");
+        assert_near(report.elapsed + report.retry_after.unwrap(), WAIT);
+        let json = serde_json::to_value(&report).unwrap();
+        assert_eq!((&json["reason"], json["network_failure"].is_null()), (&"overloaded".into(), true));
+
+        sleep(report.retry_after.unwrap() + Duration::from_secs(60)).await;
+        expect_verified(&client).await;
+        assert_eq!(count_holders(&network, PAYMENT), 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_first_attempt_is_not_sent_and_its_retry_keeps_the_ticket() {
+    let network = create_network();
+    set_wait(&network.peers, WAIT);
+    let client = network.open_client();
+    let report = send_first_attempt(&client, PAYMENT, WAIT / 2).await.unwrap();
+    assert_eq!((report.status, &report.reason), (SendStatus::NotSent, &Some(UndecidedReason::Overloaded)));
+    assert_eq!(client.list_sends().unwrap(), []);
+
+    sleep(report.retry_after.unwrap()).await;
+    let datagram_count = network.list_datagrams().len();
+    let report = send_first_attempt(&client, PAYMENT, WAIT / 2).await.unwrap();
+    assert_eq!((report.accepted_peer_count, network.list_datagrams().len()), (8, datagram_count));
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_waits_of_two_peers_neither_refuse_nor_hold_a_send_or_a_confirmation() {
+    let id = build_transaction("main", 7).compute_id();
+    for wait in [WAIT, 10 * TIMEOUT].into_iter().cycle().take(100) {
+        let network = create_network();
+        set_wait(&network.peers[..2], wait);
+        let report = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+        assert!(report.accepted_peer_count >= 6 && report.elapsed < 3 * SECOND, "{report:?}");
+        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+        assert!(report.confirmation.is_some() && report.sync.elapsed < 12 * SECOND, "{report:?}");
+    }
+}
+
+/// Returns a client whose searches meet a `wait` at every peer.
+fn open_with_search_wait(network: &TestNetwork, wait: Duration) -> Client {
+    let peers = network.peers.clone();
+    let on_progress = Some(Arc::new(move |progress: Progress| {
+        if progress.phase == Phase::Confirming && progress.expected_wait.is_none() {
+            set_wait(&peers, wait);
+        }
+    }) as _);
+    network.open_with_options(ClientOptions { on_progress, ..network.build_options() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_of_a_search_times_no_peer_out_and_denies_nothing() {
+    let id = build_transaction("main", 7).compute_id();
+    for (wait, expected) in [(WAIT, PaymentStatus::Confirmed), (2 * TIMEOUT, PaymentStatus::Unknown)] {
+        let network = create_network();
+        let report = open_with_search_wait(&network, wait).confirm(id, TIMEOUT).await.unwrap();
+        assert_eq!(report.get_status(), expected);
+        assert_near(report.sync.queued_duration, if wait < TIMEOUT { wait } else { Duration::ZERO });
+        assert!(report.sync.elapsed < report.sync.queued_duration + 2 * SECOND, "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_waits_of_a_search_add_few_connections() {
+    let network = create_network();
+    let client = open_with_search_wait(&network, 5 * SECOND);
+    let (report, ()) =
+        tokio::join!(client.confirm(build_transaction("main", 7).compute_id(), TIMEOUT), async {
+            sleep(5 * SECOND).await;
+            assert_eq!(network.count_connections(), 3);
+        });
+    assert_eq!(report.unwrap().get_status(), PaymentStatus::Confirmed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_polls_busy_nodes_rarely_and_resumes_when_they_are_idle() {
+    let (network, interval) = (TestNetwork::new(1), Duration::from_secs(1));
+    let client = network.open_client();
+    let mut follower = client.follow(interval, TIMEOUT);
+    assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+    let mut count_polls = async |is_busy, seconds| {
+        network.peers[0].is_busy.store(is_busy, Ordering::Relaxed);
+        network.peers[0].datagrams.lock().unwrap().clear();
+        timeout(Duration::from_secs(seconds), follower.wait_for_update()).await.unwrap_err();
+        network
+            .list_datagrams()
+            .iter()
+            .filter(|request| matches!(request, DatagramRequest::Claim { .. }))
+            .count()
+    };
+    assert!(count_polls(true, 45).await <= 6);
+    count_polls(false, 20).await;
+    assert!(count_polls(false, 20).await >= 20);
+}
