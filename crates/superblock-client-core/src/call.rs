@@ -3,7 +3,7 @@
 
 use rand::rngs::StdRng;
 use superblock_verifier::StandingClaim;
-use superblock_wire::{PeerAddress, PeerList, PublicKey};
+use superblock_wire::{Challenge, PeerAddress, PeerList, PublicKey};
 
 use crate::{peers::draw_peers, query::Announcement, sync::SyncMachine};
 
@@ -54,6 +54,11 @@ impl CallEvidence {
     /// Returns whether the latest sync has ended before its draw, because a newer list exists.
     pub fn lacks_draw(&self) -> bool {
         self.sync.as_ref().is_some_and(|sync| !sync.list_newer_sources().is_empty())
+    }
+
+    /// Returns the monitors' challenges that the latest sync has got.
+    pub fn list_challenges(&self) -> Vec<Challenge> {
+        self.sync.as_ref().map_or_else(Vec::new, |sync| sync.evidence().list_challenges())
     }
 
     /// Ends the latest sync. Returns the addresses for the next one in draw order, and what that takes over.

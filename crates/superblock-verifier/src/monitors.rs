@@ -86,7 +86,8 @@ impl Evidence {
         self.list_attestations().count() >= self.count_majority()
     }
 
-    pub(crate) fn list_challenges(&self) -> Vec<Challenge> {
+    /// Returns the challenge of each monitor that has been heard. A nonce that derives from them dates a complaint.
+    pub fn list_challenges(&self) -> Vec<Challenge> {
         self.list_attestations().map(|attestation| attestation.challenge).collect()
     }
 

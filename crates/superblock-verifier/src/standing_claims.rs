@@ -1,7 +1,7 @@
 //! The claims that one sync passes to the next sync of the same call.
 
 use superblock_chain::{Consensus, Hash, Header};
-use superblock_wire::{Claim, ClaimDetails, KnownTip, PublicKey};
+use superblock_wire::{Claim, ClaimDetails, Complaint, KnownTip, PublicKey};
 
 use crate::{
     Evidence, KnownTipRecord, PeerIndex, RequestId, Tip, evidence::list_claim_ancestors, tip::NamedBlock,
@@ -16,6 +16,7 @@ pub struct StandingClaim {
     ancestors: [NamedBlock; 5],
     known_tips: Vec<KnownTipRecord>,
     lacks_known_tips: bool,
+    complaint: Option<Box<Complaint>>,
 }
 
 impl StandingClaim {
@@ -34,6 +35,7 @@ impl StandingClaim {
             ancestors: list_claim_ancestors(consensus, claim, details),
             known_tips: Vec::new(),
             lacks_known_tips: false,
+            complaint: None,
         })
     }
 
@@ -44,6 +46,11 @@ impl StandingClaim {
             lacks_known_tips: known_tips.is_empty(),
             ..self
         }
+    }
+
+    /// Returns this claim with the form in which a sync forwards it to the monitors.
+    pub fn with_complaint(self, complaint: Option<Complaint>) -> Self {
+        Self { complaint: complaint.map(Box::new), ..self }
     }
 
     /// Returns the claimant's key.
@@ -64,6 +71,7 @@ impl Evidence {
                 ancestors: claim.ancestors,
                 known_tips: self.list_known_tips(claim).copied().collect(),
                 lacks_known_tips: claim.lacks_known_tips && self.awaits_network_tip(claim.peer),
+                complaint: claim.complaint.clone(),
             }
         });
         claims.collect()
@@ -83,6 +91,7 @@ impl Evidence {
             .known_tips
             .extend(claim.known_tips.iter().map(|known| KnownTipRecord { replica: None, ..*known }));
         self.claims[index].lacks_known_tips |= claim.lacks_known_tips;
+        self.claims[index].complaint.clone_from(&claim.complaint);
         (self.claims[index].is_inherited, self.claims[index].is_late) = (true, false);
     }
 }

@@ -10,7 +10,10 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Hash, Transaction};
 use superblock_verifier::{Endpoint, LinkClock, RequestId};
-use superblock_wire::{Claim, Request, Response, datagram::Nonce, mark_nonce};
+use superblock_wire::{
+    Claim, Request, Response,
+    datagram::{Nonce, SignedClaim},
+};
 
 use super::protocol::{
     Attempt, FirstMessage, PolledClaim, Reply, Round, RoundProtocol, RoundRequests, Stage,
@@ -185,13 +188,12 @@ impl Exchanges {
     }
 
     /// Asks for a claim and the known tips. By datagram, each machine is asked once, and only the deadline ends the wait.
-    pub(super) fn open_poll(&mut self, endpoint: Endpoint) {
-        let uses_datagrams = self.setup.transport == Transport::Datagrams;
-        let datagram_nonce = uses_datagrams.then(|| mark_nonce(self.generator.random()));
-        self.start_round(
-            endpoint,
-            Round { first_message: FirstMessage::ClaimWithKnownTips, datagram_nonce, ..Round::default() },
-        );
+    pub(super) fn open_poll(&mut self, endpoint: Endpoint, nonce: Nonce, needs_signature: bool) {
+        let datagram_nonce = (self.setup.transport == Transport::Datagrams).then_some(nonce);
+        let first_message =
+            if needs_signature { FirstMessage::Claim } else { FirstMessage::ClaimWithKnownTips };
+        self.requests.protocol.claim_nonce = needs_signature.then_some(nonce);
+        self.start_round(endpoint, Round { first_message, datagram_nonce, ..Round::default() });
     }
 
     /// Returns the answer to [`Self::open_poll`].
@@ -202,10 +204,9 @@ impl Exchanges {
             return None;
         };
         let RoundRequests { table, protocol } = &self.requests;
-        let signature = protocol.signed_claim.clone().zip(protocol.rounds[&endpoint.peer].datagram_nonce);
-        let known_tips =
-            signature.as_ref().map_or(&protocol.known_tips[..], |(signed, _)| signed.known_tips()).to_vec();
-        Some(PolledClaim { claim, signature, known_tips, is_busy: table.get_machine(endpoint).is_busy })
+        let signed = protocol.signed_claim.clone();
+        let known_tips = signed.as_ref().map_or(&protocol.known_tips[..], SignedClaim::known_tips).to_vec();
+        Some(PolledClaim { claim, signed, known_tips, is_busy: table.get_machine(endpoint).is_busy })
     }
 
     /// Sends one hello to `endpoint`. It counts as a busy peer until it is late.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_chain::{Consensus, Work};
 use superblock_verifier::StandingClaim;
-use superblock_wire::PeerAddress;
+use superblock_wire::{Complaint, NonceSeed, PeerAddress};
 
 use super::{
     exchanges::{Answer, Exchanges, SHORT_QUERY_TIMEOUT},
@@ -26,28 +26,40 @@ pub struct Announcement {
 }
 
 /// Asks the only candidate for its claim.
-#[derive(Default)]
 pub struct Poll {
+    seed: NonceSeed,
     is_started: bool,
     answer: Option<PolledClaim>,
 }
 
 impl Poll {
+    /// The salt of `seed` must be unpredictable. With challenges, the claim must be signed, so that the monitors can be
+    /// told of a false one.
+    pub fn new(seed: NonceSeed) -> Self {
+        Self { seed, is_started: false, answer: None }
+    }
+
     /// Returns the answer of `peer`, also one from before a suspension.
     pub fn finish(self, consensus: &Consensus, peer: &PeerAddress) -> Option<Announcement> {
-        let PolledClaim { claim, signature, known_tips, is_busy } = self.answer?;
-        let authentic = match signature {
+        let PolledClaim { claim, signed, known_tips, is_busy } = self.answer?;
+        let authentic = match &signed {
             None => Some((claim, None)),
-            Some((signed, nonce)) => (peer.signing_key)
-                .and_then(|key| signed.verify(&consensus.genesis().hash, &peer.key, &key, &nonce))
+            Some(signed) => (peer.signing_key)
+                .and_then(|key| {
+                    signed.verify(&consensus.genesis().hash, &peer.key, &key, &self.seed.derive_nonce())
+                })
                 .map(|(claim, details)| (claim, Some(details))),
         };
+        let complaint = signed
+            .filter(|_| !self.seed.challenges.is_empty())
+            .map(|signed| Complaint::new(&peer.key, self.seed, None, signed));
         Some(Announcement {
             peer: peer.clone(),
             work: claim.tip.header.work,
             is_busy,
             claim: authentic.and_then(|(claim, details)| {
-                let standing = StandingClaim::new(consensus, peer.key, &claim, details.as_ref())?;
+                let standing = StandingClaim::new(consensus, peer.key, &claim, details.as_ref())?
+                    .with_complaint(complaint);
                 Some(if claim.is_ready { standing } else { standing.with_known_tips(&known_tips) })
             }),
         })
@@ -62,7 +74,11 @@ impl QueryHandler for Poll {
 
     fn advance(&mut self, exchanges: &mut Exchanges) {
         if !std::mem::replace(&mut self.is_started, true) {
-            exchanges.open_poll(Endpoint { peer: 0, replica: 0 });
+            exchanges.open_poll(
+                Endpoint { peer: 0, replica: 0 },
+                self.seed.derive_nonce(),
+                !self.seed.challenges.is_empty(),
+            );
         }
         self.handle_suspension(exchanges);
     }
@@ -91,7 +107,7 @@ mod tests {
             deadline: SHORT_QUERY_TIMEOUT,
             ..QuerySetup::default()
         };
-        let mut poll = Poll::default();
+        let mut poll = Poll::new(NonceSeed { salt: [0; 16], challenges: Vec::new() });
         let mut machine = QueryMachine::new(setup, &mut poll, None, &drop);
         machine.handle_input(Duration::ZERO, Input::ReplicaCount { peer: 0, count: 2 });
         while machine.poll_outcome().is_none() {

@@ -56,8 +56,8 @@ pub(super) enum FirstMessage {
 #[derive(Clone)]
 pub(super) struct PolledClaim {
     pub(super) claim: Claim,
-    /// That of a datagram, unverified, with the nonce that it must cover.
-    pub(super) signature: Option<(SignedClaim, Nonce)>,
+    /// Unverified. It is `None` if Noise alone has authenticated the claim.
+    pub(super) signed: Option<SignedClaim>,
     pub(super) known_tips: Vec<KnownTip>,
     pub(super) is_busy: bool,
 }
@@ -95,7 +95,7 @@ pub(super) struct RoundProtocol {
     /// The requests that the handler has ended, each with the timeouts since then. Their connections stay open for a
     /// whole read pass, because a claim that has arrived must stand.
     pub(super) draining_requests: BTreeMap<RequestId, u8>,
-    /// The last answer by datagram.
+    /// The last signed claim.
     pub(super) signed_claim: Option<SignedClaim>,
     /// The known tips that have arrived over Noise.
     pub(super) known_tips: Vec<KnownTip>,
@@ -258,10 +258,11 @@ impl Protocol for RoundProtocol {
                 attempt.stage = Stage::Ready(Some(claim));
                 Reply::Claim(claim)
             }
-            (Stage::AwaitingClaim, Ok(Response::SignedClaim { signed, .. }))
+            (Stage::AwaitingClaim, Ok(Response::SignedClaim { signed, known_tips }))
                 if self.claim_nonce.is_some() =>
             {
-                let claim = signed.get_unverified_claim().0;
+                let claim =
+                    self.signed_claim.insert(signed.with_known_tips(known_tips)).get_unverified_claim().0;
                 attempt.stage = Stage::Ready(Some(claim));
                 Reply::Claim(claim)
             }

@@ -8,6 +8,7 @@ use superblock_client_core::{
     call::CallEvidence,
     query::{SearchRequest, SearchResults, SearchScope},
 };
+use superblock_wire::Challenge;
 
 use super::{
     attempt::{Attempt, Call},
@@ -27,12 +28,19 @@ const MAXIMUM_LIST_RESTARTS: usize = 3;
 /// A call repeats its queries at most this many times, because their claims have ruled out its tip.
 const MAXIMUM_CLAIM_RESTARTS: usize = 3;
 
+pub(super) struct CallResult {
+    pub(super) sync: SyncReport,
+    pub(super) search_results: SearchResults,
+    /// Those of the monitors, for a follower's polls.
+    pub(super) challenges: Vec<Challenge>,
+}
+
 impl Client {
     /// Asks random peers for their tips and verifies the one with the most work. After `timeout`
     /// the result is "cannot decide". A suspension restarts the sync. Like every call that syncs but `check_blocks`, it then
     /// checks the stored sends, and resends those that are due.
     pub async fn sync(&self, timeout: Duration) -> Result<SyncReport, ClientError> {
-        Ok(self.run_call(Call::default(), timeout).await?.0)
+        Ok(self.run_call(Call::default(), timeout).await?.sync)
     }
 
     /// Like [`Self::confirm_many`], for one transaction.
@@ -55,7 +63,8 @@ impl Client {
         let payments: Vec<_> = transaction_ids.iter().map(|id| (*id, None)).collect();
         let search =
             SearchRequest { payments: &payments, scope: SearchScope::AllPeers, ..SearchRequest::default() };
-        let (sync, search_results) = self.run_call(Call { search, ..Call::default() }, timeout).await?;
+        let CallResult { sync, search_results, .. } =
+            self.run_call(Call { search, ..Call::default() }, timeout).await?;
         Ok(PaymentsReport {
             payments: transaction_ids.iter().map(|id| search_results.get_payment(*id)).collect(),
             sync,
@@ -71,7 +80,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<BlocksReport, ClientError> {
         let search = SearchRequest { blocks, ..SearchRequest::default() };
-        let (sync, search_results) =
+        let CallResult { sync, search_results, .. } =
             self.run_call(Call { search, hides_sends: true, ..Call::default() }, timeout).await?;
         let check_block = |&block| BlockCheck {
             block,
@@ -87,13 +96,17 @@ impl Client {
         &self,
         call: Call<'_>,
         timeout: Duration,
-    ) -> Result<(SyncReport, SearchResults), ClientError> {
+    ) -> Result<CallResult, ClientError> {
         let start = self.get_time();
         let mut deadline = start.saturating_add(timeout);
         let Some(mut state_cache) = self.lock_state_cache(timeout).await else {
             let report =
                 SyncReport { elapsed: timeout, ..SyncReport::new_undecided(UndecidedReason::Deadline) };
-            return Ok((report, SearchResults::default()));
+            return Ok(CallResult {
+                sync: report,
+                search_results: SearchResults::default(),
+                challenges: Vec::new(),
+            });
         };
         state_cache.known_sends.remove_sends(&std::mem::take(&mut self.lock_own_notices().send_ids));
         let (mut restart_count, mut list_restart_count, mut claim_restart_count, mut byte_count) =
@@ -159,7 +172,11 @@ impl Client {
             report.state_recovery = report.state_recovery.or(state_cache.state_recovery.take());
             (report.byte_count, report.queued_duration) = (byte_count, queued_duration);
             report.elapsed = self.get_time().saturating_sub(start);
-            return Ok((report, search_results));
+            return Ok(CallResult {
+                sync: report,
+                search_results,
+                challenges: context.evidence.list_challenges(),
+            });
         }
     }
 }

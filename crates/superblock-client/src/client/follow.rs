@@ -12,11 +12,12 @@ use superblock_client_core::{
     state::KnownStableSends,
     sync::Transport,
 };
-use superblock_wire::{PeerAddress, PublicKey};
+use superblock_wire::{Challenge, NonceSeed, PeerAddress, PublicKey};
 use tokio::sync::watch;
 
 use super::{
     attempt::Call,
+    call::CallResult,
     context::Client,
     queries::{Queries, run_interruptible},
     watchlist::Watchlist,
@@ -55,6 +56,8 @@ pub struct Follower<'a> {
     failure_count: u32,
     /// The peers of the last sync that may be polled.
     poll_peers: Vec<PeerAddress>,
+    /// Those that the monitors gave to the last sync.
+    challenges: Vec<Challenge>,
     missed_poll_count: u32,
     /// The syncs and polls in a row that have found the nodes busy. Each doubles the time to the next poll.
     busy_count: u32,
@@ -91,13 +94,18 @@ impl Client {
     }
 
     /// Returns `None` if `peer`, the only one of `session`, does not answer.
-    async fn poll_peer(&self, peer: &PeerAddress, session: &mut Session) -> Option<Announcement> {
+    async fn poll_peer(
+        &self,
+        peer: &PeerAddress,
+        session: &mut Session,
+        challenges: Vec<Challenge>,
+    ) -> Option<Announcement> {
         let mut queries =
             Queries::new(self, session, Duration::MAX).with_state(&self.get_state_cache().lock().await.state);
         if queries.transport == Transport::Datagrams {
             queries.deadline = self.get_time() + SHORT_QUERY_TIMEOUT;
         }
-        let mut poll = Poll::default();
+        let mut poll = Poll::new(NonceSeed { salt: create_generator().random(), challenges });
         let _ = queries.run_handler(&mut poll).await;
         poll.finish(&self.network.consensus, peer)
     }
@@ -120,6 +128,7 @@ impl<'a> Follower<'a> {
             last_tip: None,
             failure_count: 0,
             poll_peers: Vec::new(),
+            challenges: Vec::new(),
             missed_poll_count: 0,
             busy_count: 0,
             announcement: None,
@@ -189,7 +198,8 @@ impl<'a> Follower<'a> {
             };
             let result = self.client.run_call(call, self.timeout).await;
             self.next_sync_time = compute_wake_time(&self.client, self.interval);
-            let (sync, search_results) = result?;
+            let CallResult { sync, search_results, challenges } = result?;
+            self.challenges = challenges;
             self.byte_count += sync.byte_count;
             let (payments, events, has_new_status) =
                 self.watchlist.apply_search_results(&entries, &search_results);
@@ -283,7 +293,7 @@ impl<'a> Follower<'a> {
                     .expect("a poll is scheduled only with peers");
                 let mut session = client.create_session(std::slice::from_ref(peer));
                 session.interruption = Some(interruption.clone());
-                let announcement = client.poll_peer(peer, &mut session).await;
+                let announcement = client.poll_peer(peer, &mut session, self.challenges.clone()).await;
                 self.byte_count += session.count_bytes();
                 // Once the nodes are busy, an overload is the likelier cause of silence.
                 if announcement.as_ref().map_or(self.busy_count > 0, |announcement| announcement.is_busy) {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use superblock_client::ClientOptions;
-use superblock_wire::{KnownTip, Request};
+use superblock_wire::{KnownTip, Request, TipSource};
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -111,5 +111,35 @@ async fn polled_claim_that_waits_in_a_socket_stands_after_an_interruption() {
         });
         let report = follower.wait_for_update().await.unwrap();
         assert_eq!(report.stalled_peers, network.network_file.peers[..1], "{suspension_seconds:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn claim_that_only_a_poll_gets_is_forwarded_to_the_monitors() {
+    for build_options in TRANSPORTS {
+        let network = TestNetwork::new(8).with_monitors(3);
+        network.peers[1..8]
+            .iter()
+            .for_each(|peer| peer.set_prover(&build_prover(build_branch("fork", 2000, 2200))));
+        let client = network.open_with_options(build_options(&network));
+        let mut follower = client.follow(INTERVAL, TIMEOUT);
+        assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+
+        // Only `peers[0]` is polled. It answers once.
+        network.set_prover(&build_main_prover(TIP_HEIGHT));
+        let (liar, address) = (&network.peers[0], &network.network_file.peers[0]);
+        liar.set_prover(&build_main_prover(TIP_HEIGHT + 100));
+        let has_answered = AtomicBool::new(false);
+        liar.set_behavior(move |_| {
+            if has_answered.swap(true, Ordering::Relaxed) { Reaction::Ignore } else { Reaction::Answer }
+        });
+        assert_eq!(follower.wait_for_update().await.unwrap().stalled_peers, std::slice::from_ref(address));
+        for monitor in network.get_monitors() {
+            let complaint = monitor.complaints.lock().unwrap().pop().unwrap();
+            let claim =
+                complaint.verify(&liar.get_genesis_hash(), &address.key, &address.signing_key.unwrap());
+            assert_eq!(claim.unwrap().0.tip.header.height, TIP_HEIGHT + 100);
+            assert!(complaint.seed.challenges.contains(&monitor.build_attestation().unwrap().challenge));
+        }
     }
 }
