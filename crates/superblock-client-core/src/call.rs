@@ -5,7 +5,11 @@ use rand::rngs::StdRng;
 use superblock_verifier::StandingClaim;
 use superblock_wire::{Challenge, PeerAddress, PeerList, PublicKey};
 
-use crate::{peers::draw_peers, query::Announcement, sync::SyncMachine};
+use crate::{
+    peers::draw_peers,
+    query::Announcement,
+    sync::{SyncMachine, VerifiedChain},
+};
 
 /// What a call has learned from its peers.
 #[derive(Default)]
@@ -54,6 +58,13 @@ impl CallEvidence {
     /// Returns whether the latest sync has ended before its draw, because a newer list exists.
     pub fn lacks_draw(&self) -> bool {
         self.sync.as_ref().is_some_and(|sync| !sync.list_newer_sources().is_empty())
+    }
+
+    /// Returns whether the claims since the sync that has `verified` a tip no longer permit its adoption.
+    pub fn rules_out(&self, verified: Option<&VerifiedChain>) -> bool {
+        verified
+            .zip(self.sync.as_ref())
+            .is_some_and(|(verified, sync)| !sync.permits_adoption(verified.tip().hash))
     }
 
     /// Returns the monitors' challenges that the latest sync has got.

@@ -14,6 +14,7 @@ mod poll;
 mod protocol;
 mod scores;
 mod search;
+mod send_check;
 
 pub use ancestry::ReorgCheck;
 pub use exchanges::{Answer, Exchanges, QUERY_TIMEOUT, QuerySetup, SHORT_QUERY_TIMEOUT};
@@ -27,3 +28,4 @@ pub use search::{
     BlockStatus, Confirmation, Payment, PaymentEvent, PaymentEventKind, PaymentStatus, ProvenBlock, Search,
     SearchRequest, SearchResults, SearchScope,
 };
+pub use send_check::SendCheck;

@@ -66,7 +66,7 @@ impl Offer {
     }
 
     /// Returns the transactions that any peer accepted.
-    pub fn list_accepted_ids(&self) -> BTreeSet<Hash> {
+    pub(super) fn list_accepted_ids(&self) -> BTreeSet<Hash> {
         let receipts = self.receipts.values().flat_map(|receipts| receipts.iter().zip(&self.ids));
         receipts.filter_map(|(receipt, id)| receipt.is_ok().then_some(*id)).collect()
     }

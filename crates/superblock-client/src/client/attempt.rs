@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use superblock_client_core::{
-    call::CallEvidence,
     query::{
-        Announcement, ListTrigger, QueryPeers, ReorgCheck, Search, SearchRequest, SearchResults, Suspended,
+        Announcement, ListTrigger, QueryPeers, ReorgCheck, Search, SearchRequest, SearchResults, SendCheck,
+        Suspended,
     },
-    state::{KnownStableSends, LedgerChanges, State},
+    state::{KnownStableSends, State},
     sync::{Input, SUSPENSION_THRESHOLD, SyncOutcome, VerifiedChain},
 };
 use superblock_proof::Proof;
@@ -19,7 +19,9 @@ use super::{
     state_cache::StateCache,
     sync_run::{CallContext, SyncRun},
 };
-use crate::{ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip};
+use crate::{
+    BlockReference, ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
+};
 
 /// More time than this between the decision and the return, queries aside, shows a suspension.
 const MAXIMUM_RESULT_AGE: Duration = Duration::from_secs(30);
@@ -38,7 +40,7 @@ pub(super) struct Call<'a> {
     pub(super) silence_limit: Option<Duration>,
 }
 
-pub(super) struct Attempt {
+pub(super) struct AttemptResult {
     pub(super) report: SyncReport,
     pub(super) search_results: SearchResults,
     /// The proof of the report's tip.
@@ -47,16 +49,51 @@ pub(super) struct Attempt {
     pub(super) has_new_list: bool,
     /// Whether a network change, and no suspension, has ended it.
     pub(super) has_network_change: bool,
-    /// Set if a later claim has ruled out the verified tip, which has therefore been discarded.
-    pub(super) continuation: Option<Continuation>,
+    /// Set if a later claim has ruled out the verified tip, which has therefore been discarded. The next attempt starts
+    /// with this outcome of the continued sync.
+    pub(super) continuation: Option<Decision>,
 }
 
-/// A sync that has continued against the claims of its queries. The next attempt starts with its new outcome.
-pub(super) struct Continuation {
+/// A sync that has ended.
+pub(super) struct Decision {
     run: SyncRun,
     outcome: SyncOutcome,
     /// A clock reading.
-    decision_time: Duration,
+    time: Duration,
+}
+
+/// The steps of an attempt after its sync.
+struct Attempt<'a> {
+    client: &'a Client,
+    state_cache: &'a mut StateCache,
+    context: &'a mut CallContext,
+    call: Call<'a>,
+    deadline: Duration,
+    /// It replaces that of `state_cache` at the end.
+    state: State,
+    progress: Progress,
+    send_check: SendCheck,
+    has_resent: bool,
+    /// The time since the decision that the peers have taken.
+    query_duration: Duration,
+    result: AttemptResult,
+}
+
+fn get_tip(outcome: &SyncOutcome) -> Option<BlockReference> {
+    outcome.result.as_ref().ok().map(VerifiedChain::tip)
+}
+
+impl AttemptResult {
+    fn new_undecided(reason: UndecidedReason, list_version: u64) -> Self {
+        Self {
+            report: SyncReport { list_version, ..SyncReport::new_undecided(reason) },
+            search_results: SearchResults::default(),
+            proof: None,
+            has_new_list: false,
+            has_network_change: false,
+            continuation: None,
+        }
+    }
 }
 
 impl Client {
@@ -67,12 +104,10 @@ impl Client {
         context: &mut CallContext,
         call: Call<'_>,
         deadline: Duration,
-        continuation: Option<Continuation>,
+        continuation: Option<Decision>,
         interruption: watch::Receiver<bool>,
-    ) -> Result<Attempt, ClientError> {
-        let clock = &*self.options.environment.clock;
-        let start = clock.get_elapsed_time();
-        let mut progress = Progress::default();
+    ) -> Result<AttemptResult, ClientError> {
+        let (start, mut progress) = (self.get_time(), Progress::default());
         self.report_progress(progress);
         state_cache.load_state(self.state_file.as_deref())?;
         let mut state = state_cache.state.clone();
@@ -81,172 +116,210 @@ impl Client {
         let continuation = continuation.filter(|_| {
             context.evidence.sync.iter().all(|sync| sync.evidence().stored() == state.chain.as_ref())
         });
-        let is_suspended = clock.get_elapsed_time().saturating_sub(start) > SUSPENSION_THRESHOLD;
-        if is_suspended || (start >= deadline && continuation.is_none()) {
-            let reason = if is_suspended { UndecidedReason::Suspended } else { UndecidedReason::Deadline };
-            let report = SyncReport { list_version: list.version, ..SyncReport::new_undecided(reason) };
-            return Ok(Attempt {
-                report,
-                search_results: SearchResults::default(),
-                proof: None,
-                has_new_list: false,
-                has_network_change: false,
-                continuation: None,
-            });
+        if self.get_time().saturating_sub(start) > SUSPENSION_THRESHOLD {
+            return Ok(AttemptResult::new_undecided(UndecidedReason::Suspended, list.version));
         }
-        let is_continuation = continuation.is_some();
-        let earlier_byte_count = continuation.as_ref().map_or(0, |earlier| earlier.run.session.count_bytes());
-        let Continuation { mut run, outcome, decision_time } = match continuation {
-            Some(continuation) => continuation,
+        let (is_continuation, earlier_byte_count) = (
+            continuation.is_some(),
+            continuation.as_ref().map_or(0, |earlier| earlier.run.session.count_bytes()),
+        );
+        let mut decision = match continuation {
+            Some(decision) => decision,
+            None if start >= deadline => {
+                return Ok(AttemptResult::new_undecided(UndecidedReason::Deadline, list.version));
+            }
             None => {
                 let mut run = self.start_sync(list, &state, context, deadline);
                 run.session.interruption = Some(interruption.clone());
                 let outcome = self
                     .run_sync(&mut run, &mut state, context, deadline, call.silence_limit, &mut progress)
                     .await;
-                Continuation { run, outcome, decision_time: clock.get_elapsed_time() }
+                Decision { run, outcome, time: self.get_time() }
             }
         };
-        run.session.interruption = Some(interruption);
-        let SyncRun { session, list, started_at, .. } = &mut run;
+        decision.run.session.interruption = Some(interruption);
+        let verified = decision.outcome.result.as_ref().ok();
+        let mut attempt = Attempt {
+            client: self,
+            state_cache,
+            context,
+            call,
+            deadline,
+            send_check: self.stage_update(|ledger| SendCheck::new(ledger, verified, state.chain.as_ref())),
+            state,
+            progress,
+            has_resent: false,
+            query_duration: Duration::ZERO,
+            result: AttemptResult::new_undecided(UndecidedReason::Suspended, decision.run.list.version),
+        };
+        let mut is_interrupted = attempt.run_queries(&mut decision).await.is_err();
+        let next_outcome = attempt.recheck_adoption(&mut decision, is_interrupted).await;
+        is_interrupted |=
+            next_outcome.as_ref().is_some_and(|next| next.result == Err(UndecidedReason::Suspended));
 
-        let mut report = SyncReport::new_undecided(UndecidedReason::Suspended);
-        let mut search_results = SearchResults::default();
-        let (skips_resends, mut has_resent) = (call.hides_sends || context.skips_resends, false);
-        let has_drawn = !context.evidence.lacks_draw();
-        let sync = context.evidence.sync.as_deref_mut().expect("`start_sync` has created it");
-        let mut queries = Queries::new(self, session, deadline);
-        queries.sync = Some(sync);
-        let (peers, consensus) =
-            (queries.select_peers(&outcome.peers, &state.peer_memory), &self.network.consensus);
-        let verified = outcome.result.as_ref().ok();
-        let mut send_changes = LedgerChanges::default();
-        let checked_sends = self.select_checked_sends(verified, state.chain.as_ref(), &mut send_changes);
+        let Decision { run, outcome, time } = decision;
+        let (verified, result) = (outcome.result.as_ref().ok(), &mut attempt.result);
+        result.report.byte_count = run.session.count_bytes() - earlier_byte_count;
+        result.report.queued_duration += outcome.queued_duration * u32::from(!is_continuation);
+        if verified.is_some() {
+            // A delisted peer takes part only for its earlier claim, and is reported only in a refusal.
+            result
+                .report
+                .peers
+                .retain(|reported| run.list.peers.iter().any(|peer| peer.key == reported.peer.key));
+        }
+        // A call follows one new block. After that it keeps a tip that they extend, or the blocks could outrun its queries.
+        let next_tip = next_outcome.as_ref().and_then(get_tip).filter(|_| !is_continuation);
+        let has_heavier_claim = next_tip.is_some_and(|tip| Some(tip) != get_tip(&outcome))
+            || attempt.context.evidence.rules_out(verified);
+        result.has_network_change = is_interrupted && !run.session.has_been_suspended;
+        result.has_new_list = attempt.state.peer_list != attempt.state_cache.state.peer_list;
+        result.continuation = next_outcome
+            .filter(|_| has_heavier_claim && !is_interrupted)
+            .map(|outcome| Decision { run, outcome, time: self.get_time() });
+        attempt.context.skips_resends |= attempt.has_resent && has_heavier_claim && !result.has_new_list;
+        Ok(attempt.save_result(verified, time, has_heavier_claim, is_interrupted).await)
+    }
+}
+
+impl Attempt<'_> {
+    /// Asks about the reorg, the payments, the stored sends and the list, and fills in the report.
+    async fn run_queries(&mut self, Decision { run, outcome, time }: &mut Decision) -> Result<(), Suspended> {
+        let Self {
+            client,
+            state,
+            call,
+            send_check,
+            result: AttemptResult { report, search_results, .. },
+            ..
+        } = self;
+        let (has_drawn, consensus) = (!self.context.evidence.lacks_draw(), &client.network.consensus);
+        let mut queries = Queries::new(client, &mut run.session, self.deadline);
+        (queries.sync, queries.progress) = (
+            self.context.evidence.sync.as_deref_mut(),
+            Progress { phase: Phase::Confirming, ..self.progress },
+        );
+        let peers = queries.select_peers(&outcome.peers, &state.peer_memory);
         let tracked_sends =
-            checked_sends.iter().filter(|_| !call.hides_sends).map(|(id, block)| (*id, *block));
+            send_check.checked_sends.iter().filter(|_| !call.hides_sends).map(|(id, block)| (*id, *block));
         let payments: Vec<_> = call.search.payments.iter().copied().chain(tracked_sends).collect();
-        let request = SearchRequest { payments: &payments, ..call.search };
         let queried = async {
             report.set_result(match &outcome.result {
-                Ok(verified) => Ok(queries.describe_tip(verified, &peers, state_cache).await?),
+                Ok(verified) => Ok(queries.describe_tip(verified, &peers, self.state_cache).await?),
                 Err(UndecidedReason::Suspended) => return Err(Suspended),
                 Err(reason) => Err(reason.clone()),
             });
             report.retry_after = outcome.retry_after.or(report.retry_after);
-            if let Ok(verified) = &outcome.result
-                && !(payments.is_empty() && request.blocks.is_empty())
-            {
-                queries.progress = Progress { phase: Phase::Confirming, ..progress };
-                self.report_progress(queries.progress);
-                queries.session.budget.record_item_count(payments.len() + request.blocks.len());
-                let mut search = Search::new(consensus, verified, &peers, request);
-                let search_outcome = queries.run_handler(&mut search).await?;
-                search_results = search.finish(&search_outcome);
+            if let Ok(verified) = &outcome.result {
+                if let item_count @ 1.. = payments.len() + call.search.blocks.len() {
+                    client.report_progress(queries.progress);
+                    queries.session.budget.record_item_count(item_count);
+                    let mut search = Search::new(
+                        consensus,
+                        verified,
+                        &peers,
+                        SearchRequest { payments: &payments, ..call.search },
+                    );
+                    let search_outcome = queries.run_handler(&mut search).await?;
+                    *search_results = search.finish(&search_outcome);
+                }
+                client
+                    .stage_update(|ledger| send_check.apply_search_results(ledger, verified, search_results));
             }
             let has_answer = outcome.peers.iter().any(|peer| peer.tip.is_some());
-            if has_answer && !checked_sends.is_empty() {
-                self.apply_search_results(&checked_sends, verified, &search_results, &mut send_changes);
-                if !skips_resends {
-                    let round_trip_count = queries.round_trip_count;
-                    queries.resend_transactions(&peers, &mut send_changes).await?;
-                    has_resent = queries.round_trip_count > round_trip_count;
-                }
+            if has_answer
+                && !send_check.checked_sends.is_empty()
+                && !call.hides_sends
+                && !self.context.skips_resends
+            {
+                let round_trip_count = queries.round_trip_count;
+                queries.resend_transactions(&peers, send_check).await?;
+                self.has_resent = queries.round_trip_count > round_trip_count;
             }
             let trigger = match outcome.result {
                 Ok(_) => ListTrigger::VerifiedSync(&outcome.peers),
                 Err(UndecidedReason::Overloaded) => return Ok(()),
                 Err(_) if !has_drawn => return Ok(()),
-                Err(_) => queries.draw_shipped_sources(list, &outcome.peers),
+                Err(_) => queries.draw_shipped_sources(&run.list, &outcome.peers),
             };
-            queries.update_list(&mut state, trigger).await
+            queries.update_list(state, trigger).await
         }
         .await;
         queries.record_slow_peers(&mut state.peer_memory);
-        let Queries {
-            duration: mut query_duration,
-            round_trip_count: query_round_trip_count,
-            queued_duration,
-            ..
-        } = queries;
-        report.list_version = list.version;
-        report.record_outcome(&outcome, session, decision_time.saturating_sub(*started_at));
-        // A continued sync has reported its own wait already.
-        report.queued_duration = queued_duration + report.queued_duration * u32::from(!is_continuation);
-        report.round_trip_count += query_round_trip_count;
+        report.record_outcome(outcome, queries.session, time.saturating_sub(run.started_at));
+        report.round_trip_count += queries.round_trip_count;
+        (report.queued_duration, self.query_duration) = (queries.queued_duration, queries.duration);
+        queried
+    }
 
-        // The verifier has the last word, on all claims of the call.
-        session.drain_datagrams(|datagram| sync.add_late_input(&Input::Datagram(datagram))).await;
-        let is_ruled_out = |evidence: &CallEvidence| {
-            verified
-                .zip(evidence.sync.as_ref())
-                .is_some_and(|(verified, sync)| !sync.permits_adoption(verified.tip().hash))
-        };
-        let mut next_outcome = None;
-        if queried.is_ok() && is_ruled_out(&context.evidence) {
-            let resume_time = clock.get_elapsed_time();
-            context
-                .evidence
-                .sync
-                .iter_mut()
-                .for_each(|sync| sync.resume(resume_time.saturating_sub(run.started_at)));
-            let next = self.run_sync(&mut run, &mut state, context, deadline, None, &mut progress).await;
-            query_duration += clock.get_elapsed_time().saturating_sub(resume_time);
-            if next.result.as_ref().ok().map(VerifiedChain::tip) == verified.map(VerifiedChain::tip) {
-                report.peers = next.peers.iter().map(|peer| PeerSummary::new(peer, &run.session)).collect();
-            }
-            report.round_trip_count += next.round_trip_count - outcome.round_trip_count;
-            report.header_count = next.header_count;
-            next_outcome = Some(next);
+    /// The verifier has the last word, on all claims of the call. If they rule out the verified tip, the sync continues,
+    /// and its next outcome is returned.
+    async fn recheck_adoption(
+        &mut self,
+        Decision { run, outcome, .. }: &mut Decision,
+        is_interrupted: bool,
+    ) -> Option<SyncOutcome> {
+        let sync = self.context.evidence.sync.as_deref_mut().expect("`start_sync` has created it");
+        run.session.drain_datagrams(|datagram| sync.add_late_input(&Input::Datagram(datagram))).await;
+        if is_interrupted || !self.context.evidence.rules_out(outcome.result.as_ref().ok()) {
+            return None;
         }
-        report.byte_count = run.session.count_bytes() - earlier_byte_count;
-        if report.result.is_ok() {
-            // A delisted peer takes part only for its earlier claim, and is reported only in a refusal.
-            report.peers.retain(|reported| run.list.peers.iter().any(|peer| peer.key == reported.peer.key));
+        let resume_time = self.client.get_time();
+        self.context.evidence.sync.as_mut()?.resume(resume_time.saturating_sub(run.started_at));
+        let next = self
+            .client
+            .run_sync(run, &mut self.state, self.context, self.deadline, None, &mut self.progress)
+            .await;
+        self.query_duration += self.client.get_time().saturating_sub(resume_time);
+        let report = &mut self.result.report;
+        if get_tip(&next) == get_tip(outcome) {
+            report.peers = next.peers.iter().map(|peer| PeerSummary::new(peer, &run.session)).collect();
         }
-        // A call follows one new block. After that it keeps a tip that they extend, or the blocks could outrun its queries.
-        let has_newer_tip = next_outcome
-            .as_ref()
-            .and_then(|next| next.result.as_ref().ok())
-            .is_some_and(|next| !is_continuation && Some(next.tip()) != verified.map(VerifiedChain::tip));
-        let is_interrupted = queried.is_err()
-            || next_outcome.as_ref().is_some_and(|next| next.result == Err(UndecidedReason::Suspended));
-        let has_network_change = is_interrupted && !run.session.has_been_suspended;
-        let (has_heavier_claim, has_new_list) = (
-            has_newer_tip || is_ruled_out(&context.evidence),
-            state.peer_list != state_cache.state.peer_list,
-        );
-        let continuation = next_outcome
-            .filter(|_| has_heavier_claim && !is_interrupted)
-            .map(|outcome| Continuation { run, outcome, decision_time: clock.get_elapsed_time() });
-        context.skips_resends |= has_resent && has_heavier_claim && !has_new_list;
+        report.round_trip_count += next.round_trip_count - outcome.round_trip_count;
+        report.header_count = next.header_count;
+        Some(next)
+    }
+
+    /// Stores the state, with the `verified` chain unless a heavier claim has discarded that.
+    async fn save_result(
+        self,
+        verified: Option<&VerifiedChain>,
+        decision_time: Duration,
+        has_heavier_claim: bool,
+        is_interrupted: bool,
+    ) -> AttemptResult {
+        let Self { client, state_cache, state, mut send_check, mut result, .. } = self;
         let verified = verified.filter(|_| !has_heavier_claim);
         if !has_heavier_claim {
-            self.stage_update(|ledger| send_changes.apply_to(ledger));
+            client.stage_update(|ledger| send_check.commit_changes(ledger));
         }
         let chain = verified.map(VerifiedChain::chain);
         state_cache.state = State { chain: chain.cloned().or(state.chain), ..state };
-        if self.needs_save(state_cache) {
-            self.report_progress(Progress { phase: Phase::Saving, ..progress });
+        if client.needs_save(state_cache) {
+            client.report_progress(Progress { phase: Phase::Saving, ..self.progress });
         }
         let is_outdated = || {
-            let age = clock.get_elapsed_time().saturating_sub(decision_time + query_duration);
-            is_interrupted || age > MAXIMUM_RESULT_AGE
+            is_interrupted
+                || client.get_time().saturating_sub(decision_time + self.query_duration) > MAXIMUM_RESULT_AGE
         };
         if let Some(chain) = chain.filter(|_| !is_outdated()) {
-            self.erase_extension_notice(&chain.proof);
+            client.erase_extension_notice(&chain.proof);
         }
-        report.save_error = self.save_state(state_cache, deadline).await.err();
-        let known_sends = [Some(&state_cache.known_sends), call.known_sends];
-        report.sends = self.describe_sends(&checked_sends, known_sends, verified);
-        if is_outdated() {
-            report.discard_result(UndecidedReason::Suspended);
-            search_results = SearchResults::default();
-        } else if has_heavier_claim {
-            report.discard_result(UndecidedReason::Deadline);
-            search_results = SearchResults::default();
+        result.report.save_error = client.save_state(state_cache, self.deadline).await.err();
+        let known_sends = [Some(&state_cache.known_sends), self.call.known_sends];
+        result.report.sends =
+            client.stage_update(|ledger| send_check.describe_sends(ledger, known_sends, verified));
+        let is_outdated = is_outdated();
+        if is_outdated || has_heavier_claim {
+            result.report.discard_result(if is_outdated {
+                UndecidedReason::Suspended
+            } else {
+                UndecidedReason::Deadline
+            });
+            result.search_results = SearchResults::default();
         }
-        let proof = chain.filter(|_| report.result.is_ok()).map(|chain| chain.proof.clone());
-        Ok(Attempt { report, search_results, proof, has_new_list, has_network_change, continuation })
+        result.proof = chain.filter(|_| result.report.result.is_ok()).map(|chain| chain.proof.clone());
+        result
     }
 }
 

@@ -11,7 +11,7 @@ use superblock_client_core::{
 use superblock_wire::Challenge;
 
 use super::{
-    attempt::{Attempt, Call},
+    attempt::{AttemptResult, Call},
     context::Client,
     queries::run_interruptible,
     sync_run::CallContext,
@@ -129,8 +129,14 @@ impl Client {
                 )
                 .await
             };
-            let Attempt { mut report, search_results, proof, has_new_list, has_network_change, continuation } =
-                run_interruptible(self.network_change.notified(), run_attempt).await?;
+            let AttemptResult {
+                mut report,
+                search_results,
+                proof,
+                has_new_list,
+                has_network_change,
+                continuation,
+            } = run_interruptible(self.network_change.notified(), run_attempt).await?;
             byte_count += report.byte_count;
             queued_duration += report.queued_duration;
             if has_network_change {

@@ -163,7 +163,6 @@ impl SyncReport {
         self.is_attested = outcome.is_attested;
         self.excluded_peers = outcome.excluded_peers.iter().map(|peer| session.get_key(*peer)).collect();
         self.excluded_peers.sort_unstable();
-        self.queued_duration = outcome.queued_duration;
         self.header_count = outcome.header_count;
         self.round_trip_count = outcome.round_trip_count;
         self.peers = outcome.peers.iter().map(|peer| PeerSummary::new(peer, session)).collect();

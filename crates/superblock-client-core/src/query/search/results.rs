@@ -105,7 +105,7 @@ impl SearchResults {
     }
 
     /// Updates the status and the block of `send`.
-    pub fn update_send(&self, send: &mut StoredSend) {
+    pub(in crate::query) fn update_send(&self, send: &mut StoredSend) {
         let mut block = send.get_last_block();
         let block_status = block.map(|block| self.get_block_status(block));
         let (payment, _) = self.track_payment(send.payment.id, &mut block);
