@@ -33,7 +33,7 @@ use crate::{
         respond_from_chain,
     },
     readiness::ChainEvent,
-    sync::{SyncContext, follow_peer},
+    sync::{SyncContext, follow_peer, run_downloads},
 };
 
 const BLOCK_INTERVAL: u64 = 60;
@@ -143,7 +143,7 @@ type ResponseFilter = dyn Fn(&PeerRequest, PeerResponse) -> Option<PeerResponse>
 /// The far end of connections. Its clones share the chain.
 #[derive(Clone)]
 pub struct MockPeer {
-    state: watch::Sender<(Arc<MemoryChain>, Announcement)>,
+    pub state: watch::Sender<(Arc<MemoryChain>, Announcement)>,
     pub filter: Arc<ResponseFilter>,
     pub is_outbound: bool,
     pub round_trip: Duration,
@@ -231,6 +231,7 @@ impl MemoryNode {
         let (service, _inbox) = ChainService::start(store, lock.to_directory(), mpsc::channel(1).0);
         let (event_sender, events) = mpsc::unbounded_channel();
         let context = Arc::new(SyncContext::new(service, &config, event_sender));
+        tokio::spawn(run_downloads(context.clone()));
         let (link, next_peer_id) = (MemoryLink::new(bytes_per_second), AtomicU64::new(1));
         Self { context, config, events, link, next_peer_id, _directory: directory }
     }

@@ -21,7 +21,7 @@ use crate::{
     readiness::run_watchdog,
     server,
     server::{ServerMetrics, ServerSockets},
-    sync::{SyncContext, maintain_store, record_kept_work},
+    sync::{SyncContext, maintain_store, record_kept_work, run_downloads},
 };
 
 /// A node could not start, or had to stop.
@@ -132,6 +132,7 @@ impl Node {
         tasks.spawn(relay_transactions(handle.clone()));
         tasks.spawn(run_surveys(handle.clone(), config.peers.source_ip));
         tasks.spawn(run_watchdog(chain.clone()));
+        tasks.spawn(run_downloads(context.clone()));
         tasks.spawn(maintain_store(context, inbox.corrupt_heights));
         if let Some(miner_config) = config.miner {
             tasks.spawn(run_miner(chain, miner_config));

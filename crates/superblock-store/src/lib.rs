@@ -65,6 +65,7 @@ pub use format::{
     BACKUP_RECORD_FILE_NAMES, CHECKSUMS_FILE_NAME, FORMAT_VERSION, INCOMPLETE_BACKUP_FILE_NAME,
     LOCK_FILE_NAME, LOG_FILE_NAME, LOG_LENGTH_FILE_NAME, MANIFEST_FILE_NAME,
 };
+pub use maintenance::SegmentRepair;
 pub use scrub::{ScrubCursor, ScrubStep};
 pub use share::share_history;
 pub use space::SpaceReservation;

@@ -18,6 +18,29 @@ use crate::{
 /// The most adjacent segments that one merge replaces.
 const MAXIMUM_RUN_LENGTH: usize = 8;
 
+/// The replacement of one segment, for [`Store::finish_repair`]. Dropping it removes its files.
+pub struct SegmentRepair {
+    segment: Segment,
+    sealer: Sealer,
+    end_height: u64,
+    last_hash: Hash,
+}
+
+impl SegmentRepair {
+    /// Adds `block`, which the caller has validated as the child of the previous one.
+    ///
+    /// # Errors
+    /// [`StoreError::Disconnected`] unless it has the segment's next height.
+    pub fn append_block(&mut self, block: &Block) -> Result<(), StoreError> {
+        let height = block.height();
+        if height != self.end_height || height >= self.segment.descriptor.end_height {
+            return Err(StoreError::Disconnected { height, parent_height: self.end_height - 1 });
+        }
+        (self.end_height, self.last_hash) = (height + 1, block.connected.record.hash);
+        self.sealer.append_block(block)
+    }
+}
+
 impl Store {
     /// Replaces the segment that holds `height`, for which a read returned
     /// [`superblock_chain::ReadError::Corrupt`], and returns the repaired chain with the current tip.
@@ -36,49 +59,49 @@ impl Store {
         height: u64,
         blocks: impl IntoIterator<Item = (CompactHeader, Vec<Transaction>)>,
     ) -> Result<Arc<StoreView>, StoreError> {
-        self.repair_with_hashes(
-            height,
-            blocks.into_iter().map(|(header, transactions)| (header, None, transactions)),
-        )
+        let mut repair = self.begin_repair(height)?;
+        let descriptor = repair.segment.descriptor;
+        let mut state = self.view().load_parent_state(descriptor.first_height)?;
+        let block_count = descriptor.end_height - descriptor.first_height.max(1);
+        for (header, transactions) in blocks.into_iter().take(block_count as usize) {
+            payload::check_payload(&transactions, header.payload_root)?;
+            repair.append_block(&Block { connected: state.connect_header(&header, None)?, transactions })?;
+        }
+        self.finish_repair(repair)
     }
 
-    /// As [`Self::repair_segment`], but a header that the caller has validated comes with its hash, and is not validated
-    /// again. The last header always is, and commits to all those hashes.
+    /// Begins what [`Self::repair_segment`] does, for a caller that validates the blocks itself.
+    pub fn begin_repair(&self, height: u64) -> Result<SegmentRepair, StoreError> {
+        let view = self.view();
+        let segment = view.find_segment(height).ok_or(StoreError::NotSealed { height })?.clone();
+        let sealer = Sealer::for_replacement(&self.context, std::slice::from_ref(&segment))?;
+        let mut repair = SegmentRepair {
+            end_height: segment.descriptor.first_height,
+            last_hash: Hash::ZERO,
+            segment,
+            sealer,
+        };
+        if repair.end_height == 0 {
+            repair.append_block(&Block::from_genesis(&view.consensus))?;
+        }
+        Ok(repair)
+    }
+
+    /// Replaces the segment of `repair`, and returns the repaired chain.
     ///
     /// # Errors
-    /// As for [`Self::repair_segment`].
-    pub fn repair_with_hashes(
-        &self,
-        height: u64,
-        blocks: impl IntoIterator<Item = (CompactHeader, Option<Hash>, Vec<Transaction>)>,
-    ) -> Result<Arc<StoreView>, StoreError> {
-        let view = self.view();
-        let segment = view.find_segment(height).ok_or(StoreError::NotSealed { height })?;
-        let descriptor = segment.descriptor;
-        let mut state = view.load_parent_state(descriptor.first_height)?;
-        let block_count = descriptor.end_height - descriptor.first_height.max(1);
-        let mut sealer = Sealer::for_replacement(&self.context, std::slice::from_ref(segment))?;
-        if descriptor.first_height == 0 {
-            sealer.append_block(&Block::from_genesis(&view.consensus))?;
-        }
-        for (header, hash, transactions) in blocks.into_iter().take(block_count as usize) {
-            payload::check_payload(&transactions, header.payload_root)?;
-            let connected = match hash.filter(|_| state.tip().header.height + 2 < descriptor.end_height) {
-                Some(hash) => state.reconnect_header(&header, hash),
-                None => state.connect_header(&header, None)?,
-            };
-            sealer.append_block(&Block { connected, transactions })?;
-        }
-        let tip = state.tip();
-        if tip.hash != descriptor.last_hash {
+    /// [`StoreError::WrongBlocks`] unless the blocks end in the hash that the log records.
+    pub fn finish_repair(&self, repair: SegmentRepair) -> Result<Arc<StoreView>, StoreError> {
+        let descriptor = repair.segment.descriptor;
+        if repair.last_hash != descriptor.last_hash {
             return Err(StoreError::WrongBlocks {
-                height: tip.header.height,
-                hash: tip.hash,
+                height: repair.end_height - 1,
+                hash: repair.last_hash,
                 expected_height: descriptor.end_height - 1,
                 expected_hash: descriptor.last_hash,
             });
         }
-        self.replace_segments(std::slice::from_ref(segment), sealer)
+        self.replace_segments(&[repair.segment], repair.sealer)
     }
 
     /// Repairs the segment that holds `height` without peers, from its mapping or else from the file

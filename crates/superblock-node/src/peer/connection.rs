@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64},
     },
     time::Duration,
 };
@@ -23,7 +23,7 @@ use tokio::{
 
 use super::{
     PeerError, Violation,
-    link::{FRAGMENT_LENGTH, Link, LinkReader, LinkWriter, split_fragments},
+    link::{Link, LinkReader, LinkWriter, split_fragments},
     protocol::{
         Announcement, GossipAddress, MAXIMUM_MESSAGE_BYTES, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest,
         PeerResponse,
@@ -37,16 +37,6 @@ const KEEPALIVE_COUNT: u32 = 4;
 /// The messages per second, besides responses, above which a connection is read more slowly.
 const MAXIMUM_MESSAGE_RATE: u32 = 4096;
 
-/// A response at this rate, and of half this length or more, shows that the link carries a full block in under 3 s,
-/// even beside twice as many bytes of relayed transactions.
-const FAST_RESPONSE_BYTES: u64 = 96 << 10;
-const FAST_RESPONSE_DURATION: Duration = Duration::from_millis(375);
-
-fn is_fast_response(byte_count: u64, duration: Duration) -> bool {
-    let length_ratio = byte_count as f64 / FAST_RESPONSE_BYTES as f64;
-    length_ratio >= 0.5 && duration <= FAST_RESPONSE_DURATION.mul_f64(length_ratio)
-}
-
 /// What the local node publishes to every peer.
 #[derive(Clone)]
 pub(crate) struct LocalFeeds {
@@ -57,7 +47,7 @@ pub(crate) struct LocalFeeds {
 
 struct PendingRequest {
     request: PeerRequest,
-    response_sender: oneshot::Sender<(PeerResponse, Duration)>,
+    response_sender: oneshot::Sender<PeerResponse>,
     start_time: Instant,
     /// Held until the response arrives, even if the caller has gone.
     _permit: OwnedSemaphorePermit,
@@ -73,18 +63,14 @@ pub(crate) struct Peer {
     pub advertised_address: OnceLock<GossipAddress>,
     pub announcement: watch::Sender<Announcement>,
     pub relay: RelayState,
-    /// The last validated header of the current attempt, once it has shown more work than the stored chain.
+    /// The last validated header of its download, once that has shown more work than the stored chain.
     pub proven_tip: Mutex<Option<BlockReference>>,
-    /// The timestamp of the block at which the last attempt was deferred, or 0.
+    /// The timestamp of the block at which its last download was deferred, or 0.
     pub deferred_timestamp: AtomicU64,
     /// Whether the first request for an outbound peer's time is unanswered.
     pub is_clock_pending: AtomicBool,
-    /// Whether an attempt to follow this peer is downloading its chain.
+    /// Whether it names the chain of a download that has begun.
     pub is_leader: AtomicBool,
-    /// The bytes of the response that is arriving, in whole fragments.
-    pub response_byte_count: AtomicU64,
-    /// When a long response last arrived quickly.
-    pub fast_response_time: Mutex<Option<Instant>>,
     byte_counter: OnceLock<ByteCounter>,
     latency: Mutex<Duration>,
     request_permits: Arc<Semaphore>,
@@ -121,8 +107,6 @@ impl Peer {
             proven_tip: Mutex::default(),
             deferred_timestamp: AtomicU64::new(0),
             is_leader: AtomicBool::new(false),
-            response_byte_count: AtomicU64::new(0),
-            fast_response_time: Mutex::default(),
             byte_counter: OnceLock::new(),
             latency: Mutex::new(latency),
             request_permits: Arc::new(Semaphore::new(MAXIMUM_PENDING_REQUESTS)),
@@ -143,18 +127,13 @@ impl Peer {
 
     /// Returns a response that `request` accepts, or `Unavailable` once the connection has ended.
     pub async fn send_request(&self, request: PeerRequest) -> PeerResponse {
-        self.send_timed_request(request).await.0
-    }
-
-    /// Also returns the time until the response arrived, however late the caller polls.
-    pub async fn send_timed_request(&self, request: PeerRequest) -> (PeerResponse, Duration) {
         let permit =
             self.request_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
         let (response_sender, response) = oneshot::channel();
         let pending =
             PendingRequest { request, response_sender, start_time: Instant::now(), _permit: permit };
         self.requests.send(pending).ok();
-        response.await.unwrap_or((PeerResponse::Unavailable, Duration::ZERO))
+        response.await.unwrap_or(PeerResponse::Unavailable)
     }
 
     /// Returns the expected time until a new request is answered.
@@ -166,10 +145,6 @@ impl Peer {
     /// Ends the connection. The first reason wins.
     pub fn close(&self, reason: PeerError) {
         self.close_reasons.try_send(reason).ok();
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.requests.is_closed()
     }
 
     pub async fn wait_until_closed(&self) {
@@ -249,7 +224,6 @@ impl Exchange<'_> {
             let record_fragment = |is_response| {
                 *self.last_message_time.lock() = Instant::now();
                 if is_response {
-                    self.peer.response_byte_count.fetch_add(FRAGMENT_LENGTH as u64, Relaxed);
                     *self.last_response_time.lock() = Instant::now();
                 }
             };
@@ -282,10 +256,7 @@ impl Exchange<'_> {
             .ok_or(Violation::UnexpectedResponse)?;
         let (mut latency, duration) = (self.peer.latency.lock(), pending.start_time.elapsed());
         *latency = (*latency * 3 + duration) / 4;
-        if is_fast_response(self.peer.response_byte_count.swap(0, Relaxed), duration) {
-            *self.peer.fast_response_time.lock() = Some(Instant::now());
-        }
-        pending.response_sender.send((response, duration)).ok();
+        pending.response_sender.send(response).ok();
         Ok(())
     }
 
@@ -329,7 +300,7 @@ impl Exchange<'_> {
                 oldest_request_time.map(|time| (time.max(*self.last_response_time.lock()), "response"));
             let message_wait = (*self.last_message_time.lock(), "message");
             let (start_time, expected) = response_wait.map_or(message_wait, |wait| wait.min(message_wait));
-            match self.timeout.checked_sub(start_time.elapsed()) {
+            match self.timeout.checked_sub(start_time.elapsed()).filter(|remaining| !remaining.is_zero()) {
                 Some(remaining) if remaining.as_secs() > 0 => {
                     sleep_aligned(Duration::from_secs(remaining.as_secs())).await
                 }
@@ -337,16 +308,5 @@ impl Exchange<'_> {
                 None => return Err(PeerError::Timeout { expected, timeout: self.timeout }),
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn full_block_at_2_megabits_per_second_is_no_fast_response() {
-        let durations = [1100, 900].map(Duration::from_millis);
-        assert_eq!(durations.map(|duration| is_fast_response(256 << 10, duration)), [false, true]);
     }
 }

@@ -22,7 +22,7 @@ use super::{
     protocol::{Hello, MAXIMUM_MESSAGE_BYTES, Message, PeerRequest, PeerResponse, check_length},
 };
 
-pub(super) const FRAGMENT_LENGTH: usize = 16 * 1024;
+const FRAGMENT_LENGTH: usize = 16 * 1024;
 /// A `Hello` needs under 3 KiB. Many connections can be waiting for one.
 const MAXIMUM_HELLO_BYTES: usize = FRAGMENT_LENGTH - 1;
 /// The first byte of an encoded [`Message::Response`].

@@ -3,6 +3,7 @@
 mod address_book;
 mod connection;
 mod error;
+mod head_start;
 pub mod link;
 mod network;
 mod own_key_seeds;
@@ -18,6 +19,7 @@ pub(crate) use connection::{LocalFeeds, Peer};
 pub use error::{PeerError, Violation};
 pub(crate) use network::PeerNetwork;
 pub(crate) use relay::{relay_transactions, request_block_data};
+pub(crate) use responder::Responder;
 pub use responder::respond_from_chain;
 pub use submit::{SubmitChainError, submit_chain};
 pub(crate) use survey::{poll_peer, run_surveys};

@@ -22,13 +22,9 @@ use super::{
     address_book::{AddressBook, select_largest_group},
     link::{Link, resolve_targets},
     own_key_seeds::{LOCAL_SEED_DIAL_INTERVAL, OwnKeySeeds},
-    protocol::{
-        Announcement, GossipAddress, Hello, MAXIMUM_ADDRESS_COUNT, Message, PeerRequest, PeerResponse,
-        SyncStatus,
-    },
+    protocol::{Announcement, GossipAddress, Hello, MAXIMUM_ADDRESS_COUNT, Message, SyncStatus},
     relay::TransactionRelay,
     remembered_peers::RememberedPeers,
-    responder::respond_from_node,
     selection::PeerSelector,
     survey::observe_peer,
 };
@@ -499,17 +495,7 @@ impl PeerNetwork {
         });
         self.tasks.spawn(async move {
             let (handle, start_time) = (&context.chain.handle, Instant::now());
-            let respond = |request| {
-                let (context, peer, chain) = (&context, &peer, context.chain.clone());
-                async move {
-                    match request == PeerRequest::TIME {
-                        true => PeerResponse::Time(handle.clock().read_time().as_secs()),
-                        false => {
-                            context.run_for_peer(peer, move || respond_from_node(&chain, &request)).await
-                        }
-                    }
-                }
-            };
+            let respond = |request| context.responder.respond(&peer, request);
             let run_connection = async {
                 if let Some(hello) = unsent_hello.map(Message::Hello) {
                     PeerError::apply_timeout("completed write", timeout, link.writer.write_message(&hello))

@@ -18,7 +18,7 @@ pub const MAXIMUM_BATCH_LENGTH: usize = MAXIMUM_TRANSACTION_COUNT;
 /// The limit on the heights in [`PeerRequest::Hashes`].
 pub(crate) const MAXIMUM_HASH_COUNT: usize = 128;
 /// The limit on the headers in an [`Announcement`].
-const MAXIMUM_RECENT_COUNT: usize = 8;
+pub(crate) const MAXIMUM_RECENT_COUNT: usize = 8;
 /// The limit on the addresses in a [`Hello`].
 pub const MAXIMUM_ADDRESS_COUNT: usize = 32;
 /// The limit on one peer's unanswered requests.

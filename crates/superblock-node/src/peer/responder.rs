@@ -1,16 +1,62 @@
 //! Answers a peer's request from one chain and the transaction pool.
 
+use std::sync::Arc;
+
 use superblock_chain::{ChainView, Hash, ReadError, Transaction, payload::MAXIMUM_PAYLOAD_BYTES};
 use superblock_store::StoreView;
+use tokio::sync::Semaphore;
 
 use super::{
+    Peer,
+    head_start::HeadStart,
     protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, PeerRequest, PeerResponse},
     relay::{select_transactions, shorten_body},
 };
-use crate::chain_service::ChainService;
+use crate::{blocking::run_blocking, chain_service::ChainService};
 
 /// The longest encoding of a transaction's length.
 const LENGTH_PREFIX_BYTES: usize = 3;
+
+/// Answers the requests of a node's peers, on threads that no wallet and no download uses.
+pub(crate) struct Responder {
+    chain: Arc<ChainService>,
+    /// All inbound peers share one thread, and outbound peers two others, in first-in, first-out order.
+    inbound_threads: Arc<Semaphore>,
+    outbound_threads: Arc<Semaphore>,
+    head_start: Arc<HeadStart>,
+}
+
+impl Responder {
+    pub fn new(chain: Arc<ChainService>) -> Self {
+        let [inbound_threads, outbound_threads] = [1, 2].map(|count| Arc::new(Semaphore::new(count)));
+        Self { chain, inbound_threads, outbound_threads, head_start: Arc::default() }
+    }
+
+    pub async fn respond(&self, peer: &Peer, request: PeerRequest) -> PeerResponse {
+        if request == PeerRequest::TIME {
+            return PeerResponse::Time(self.chain.handle.clock().read_time().as_secs());
+        }
+        let first_height = match &request {
+            PeerRequest::Bodies(blocks) => blocks.first().map(|(height, _)| *height),
+            PeerRequest::BodyPart(height, ..) => Some(*height),
+            _ => None,
+        };
+        let threads = if peer.is_outbound() { &self.outbound_threads } else { &self.inbound_threads };
+        let (permit, chain) = (threads.clone().acquire_owned().await, self.chain.clone());
+        let response = run_blocking(move || (respond_from_node(&chain, &request), permit).0).await;
+        let tip = self.chain.handle.load_snapshot().tip();
+        let bodies = match &response {
+            PeerResponse::Bodies(bodies) => &bodies[..],
+            PeerResponse::BodyPart(transactions) => std::slice::from_ref(transactions),
+            _ => &[],
+        };
+        if first_height == Some(tip.height) {
+            let byte_count = bodies.iter().flatten().map(|transaction| transaction.0.len()).sum();
+            self.head_start.wait_for_turn(tip, byte_count, peer.announcement.subscribe()).await;
+        }
+        response
+    }
+}
 
 /// Returns the response to a request for chain data. Pool requests get `Unavailable`.
 pub fn respond_from_chain(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResponse, ReadError> {
@@ -92,7 +138,7 @@ fn prefetch_response(view: &StoreView, request: &PeerRequest) {
 
 /// Returns a node's response, and reports corrupt data for repair. It reads the stored chain, which is
 /// longer than the published one while damage prevents a proof.
-pub(super) fn respond_from_node(chain: &ChainService, request: &PeerRequest) -> PeerResponse {
+fn respond_from_node(chain: &ChainService, request: &PeerRequest) -> PeerResponse {
     let handle = &chain.handle;
     match request {
         PeerRequest::TransactionIds(sequence) => {

@@ -1,16 +1,29 @@
 //! Replaces damaged segments, each in a task of its own, from local data or with blocks from peers.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
-use superblock_store::{Defect, StoreError};
+use rand::seq::SliceRandom;
+use superblock_chain::{ChainView, Hash, payload::check_payload};
+use superblock_store::{Defect, StoreError, StoreView};
+use superblock_wire::PublicKey;
 use tokio::{
-    sync::{Notify, Semaphore, mpsc},
+    sync::{Notify, Semaphore, mpsc, oneshot},
     time::{sleep, timeout},
 };
 
-use super::{SyncContext, SyncError, segment_download::SegmentDownload};
-use crate::blocking::run_blocking;
+use super::{SyncContext, driver::Event, table::RepairPlan};
+use crate::{
+    blocking::run_blocking,
+    peer::{
+        Peer,
+        protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH},
+    },
+};
 
 /// How often the store's record of damage is read, which needs no I/O.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -18,6 +31,68 @@ const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAXIMUM_BACKOFF: Duration = Duration::from_secs(4);
 /// Bounds the memory and the disk rate. Attempts take turns in first-in, first-out order.
 const CONCURRENT_ATTEMPT_COUNT: usize = 2;
+const INBOUND_SOURCE_COUNT: usize = 4;
+
+/// The attempts that each outbound key has led. Inbound peers cost nothing, so they share the key `None`.
+/// The first attempt asks all peers at once and has no leader. One of another chain can make it fail.
+type LeadCounts = Option<HashMap<Option<PublicKey>, u32>>;
+
+/// Divides a segment into ranges, and finds its intact bodies. `uses_records` also supplies its readable headers.
+fn plan_repair(
+    view: &StoreView,
+    first_height: u64,
+    last_height: u64,
+    uses_records: bool,
+) -> Result<RepairPlan, StoreError> {
+    let last_hash =
+        view.find_segment_last_hash(last_height).ok_or(StoreError::NotSealed { height: last_height })?;
+    let state = view.load_parent_state(first_height)?;
+    let (mut ranges, mut stored_bodies) = (Vec::<(u64, Option<HeaderBatch>)>::new(), Vec::new());
+    let mut parent_height = state.tip().header.height;
+    for height in parent_height + 1..=last_height {
+        let record = view.read_record(height).ok();
+        if let Some(root) = record.map(|record| record.payload_root).filter(|root| *root != Hash::ZERO)
+            && view.read_transactions(height).is_ok_and(|body| check_payload(&body, root).is_ok())
+        {
+            stored_bodies.push((height, root));
+        }
+        let record = record.filter(|_| uses_records);
+        if ranges.last().is_none_or(|(_, batch)| batch.is_some() != record.is_some())
+            || height > parent_height + MAXIMUM_BATCH_LENGTH as u64
+        {
+            parent_height = height - 1;
+            let batch = HeaderBatch {
+                parent_height,
+                parent_hash: Hash::ZERO,
+                last_hash: Hash::ZERO,
+                headers: Vec::new(),
+            };
+            ranges.push((height, record.map(|_| batch)));
+        }
+        let (range_height, batch) = ranges.last_mut().expect("the first height adds a range");
+        *range_height = height;
+        if let Some((batch, record)) = batch.as_mut().zip(record) {
+            batch.headers.push(record.to_compact_header());
+            batch.last_hash = record.hash;
+        }
+    }
+    Ok(RepairPlan { state, last_hash, ranges, stored_bodies, inbound_ids: Vec::new(), leader_id: None })
+}
+
+/// Returns the next leader, and whether it uses local records. Each key leads once before any leads again. Local records repair
+/// a segment whose last blocks are orphaned. Every second attempt of a leader omits them, because a wrong one can have a valid checksum.
+fn choose_leader(lead_counts: &mut LeadCounts, peers: &[Arc<Peer>]) -> (Option<u64>, bool) {
+    let Some(counts) = lead_counts else {
+        *lead_counts = Some(HashMap::new());
+        return (None, true);
+    };
+    let Some(leader) = peers.iter().min_by_key(|peer| counts.get(&peer.get_key())) else {
+        return (None, true);
+    };
+    let count = counts.entry(leader.get_key()).or_default();
+    *count += 1;
+    (Some(leader.id), *count % 2 == 1)
+}
 
 struct Repairs<'a> {
     context: &'a SyncContext,
@@ -59,23 +134,23 @@ impl Repairs<'_> {
     /// Returns once the chain no longer has the damaged file `file_name`.
     async fn repair_file(&self, file_name: &str) {
         let chain = &self.context.chain;
-        let (mut backoff, mut download) = (INITIAL_BACKOFF, SegmentDownload::new(self.context));
+        let (mut backoff, mut lead_counts) = (INITIAL_BACKOFF, None);
         let find_defect =
             || chain.store.view().list_damage().into_iter().find(|defect| defect.file_name == file_name);
         loop {
             let permit = self.attempt_permits.acquire().await.expect("the semaphore is never closed");
             let Some(Defect { first_height, last_height, .. }) = find_defect() else { break };
             let completion = self.completions.notified();
-            let result = self.attempt_repair(first_height, last_height, &mut download).await;
+            let result = self.attempt_repair(first_height, last_height, &mut lead_counts).await;
             drop(permit);
             match result {
-                Ok(()) if find_defect().is_none() => {
+                Ok(true) if find_defect().is_none() => {
                     chain.handle.metrics().repair_count.inc();
                     tracing::info!(first_height, end_height = last_height + 1, "repaired a segment");
                     break;
                 }
-                Err(SyncError::Store(StoreError::Read(_))) => drop(timeout(backoff, completion).await),
-                Err(SyncError::Store(error)) => {
+                Err(StoreError::Read(_)) => drop(timeout(backoff, completion).await),
+                Err(error) => {
                     chain.report_error(&error);
                     sleep(backoff).await;
                 }
@@ -88,17 +163,35 @@ impl Repairs<'_> {
         run_blocking(move || chain.republish_chain()).await;
     }
 
-    /// Tries the local data, and then the peers.
+    /// Tries the local data, and then the peers. Returns whether it has replaced the segment.
     async fn attempt_repair(
         &self,
         first_height: u64,
         last_height: u64,
-        download: &mut SegmentDownload<'_>,
-    ) -> Result<(), SyncError> {
+        lead_counts: &mut LeadCounts,
+    ) -> Result<bool, StoreError> {
         let chain = self.context.chain.clone();
-        match run_blocking(move || chain.store.rewrite_segment(first_height)).await {
-            Err(StoreError::Read(_)) => download.replace_segment(first_height, last_height).await,
-            result => Ok(result.map(drop)?),
+        let rewrite_segment = move || match last_height {
+            0 => chain.store.repair_segment(0, []),
+            _ => chain.store.rewrite_segment(first_height),
+        };
+        match run_blocking(rewrite_segment).await {
+            Err(StoreError::Read(_)) => {}
+            result => return result.map(|_| true),
         }
+        let mut peers = self.context.chain.handle.list_connections();
+        if peers.is_empty() {
+            return Ok(false);
+        }
+        peers.shuffle(&mut rand::rng());
+        peers.sort_by_key(|peer| !peer.is_outbound());
+        peers.truncate(peers.partition_point(|peer| peer.is_outbound()) + INBOUND_SOURCE_COUNT);
+        let ((leader_id, uses_records), view) =
+            (choose_leader(lead_counts, &peers), self.context.chain.store.view());
+        let plan = run_blocking(move || plan_repair(&view, first_height, last_height, uses_records)).await?;
+        let plan = RepairPlan { inbound_ids: peers.iter().map(|peer| peer.id).collect(), leader_id, ..plan };
+        let (sender, completion) = oneshot::channel();
+        self.context.download_sender.send(Event::RepairRequested(Box::new(plan), sender)).await.ok();
+        Ok(completion.await.is_ok())
     }
 }

@@ -1,53 +1,121 @@
-//! Full validation of a batch of headers, and the checks of a peer's claimed tip.
+//! Full validation of consecutive batches of headers.
 
-use superblock_chain::{BlockRecord, BlockReference, ChainState, ConnectedBlock, ValidationError};
+use std::sync::Arc;
 
-use super::{SyncContext, SyncError};
+use superblock_chain::{BlockReference, ChainState, ChainView, Hash, ValidationError};
+use superblock_store::{Block, StoreView};
+
 use crate::{
     chain_service::contains_block,
-    peer::{Violation, protocol::HeaderBatch},
+    peer::protocol::{Announcement, HeaderBatch},
 };
 
-/// Valid consecutive headers.
+/// Headers that await their validation.
+pub(super) struct PendingBatch {
+    pub batch: HeaderBatch,
+    /// The peer that sent them.
+    pub source_id: Option<u64>,
+    /// Their hashes, if they have been validated before.
+    pub hashes: Vec<Hash>,
+}
+
+/// Valid headers, as blocks without transactions.
 pub(super) struct ValidatedBatch {
-    pub blocks: Vec<ConnectedBlock>,
-    /// The timestamp of the next header, if it is beyond the clock drift limit.
+    /// The state after all headers, deferred ones included.
+    pub state: ChainState,
+    pub blocks: Vec<Block>,
+    /// The timestamp of the first header that is beyond the clock drift limit. `blocks` end before it.
     pub deferred_timestamp: Option<u64>,
 }
 
-/// Validates `batch`, whose parent is the tip of `state`, and returns the state after it. A batch
-/// with blocks after `latest_timestamp` is cut before the first of them, and no batch may
-/// follow it.
-pub(super) fn validate_batch(
-    mut state: ChainState,
+/// The error is `None` if the headers may be valid on another chain.
+pub(super) type ValidationResult = Result<ValidatedBatch, Option<ValidationError>>;
+
+/// The batches after the tip of `state`.
+pub(super) struct ValidationJob {
+    pub state: ChainState,
+    pub batches: Vec<Arc<PendingBatch>>,
+    pub latest_timestamp: u64,
+}
+
+impl ValidationJob {
+    /// Returns the results up to the first error.
+    pub fn validate_batches(mut self) -> Vec<ValidationResult> {
+        let mut results = Vec::new();
+        for pending in &self.batches {
+            results.push(validate_batch(
+                &mut self.state,
+                &pending.batch,
+                &pending.hashes,
+                self.latest_timestamp,
+            ));
+            if results.last().is_some_and(Result::is_err) {
+                break;
+            }
+        }
+        results
+    }
+}
+
+fn validate_batch(
+    state: &mut ChainState,
     batch: &HeaderBatch,
+    hashes: &[Hash],
     latest_timestamp: u64,
-) -> Result<(ChainState, ValidatedBatch), ValidationError> {
+) -> ValidationResult {
+    let has_parent = batch.parent_hash != Hash::ZERO;
+    if has_parent && batch.parent_hash != state.tip().hash {
+        return Err(None);
+    }
     let mut blocks = Vec::with_capacity(batch.headers.len());
     for (index, header) in batch.headers.iter().enumerate() {
         let expected_hash = (index + 1 == batch.headers.len()).then_some(batch.last_hash);
-        blocks.push(state.connect_header(header, expected_hash)?);
+        let connected = match hashes.get(index) {
+            Some(hash) => state.reconnect_header(header, *hash),
+            None => {
+                state.connect_header(header, expected_hash).map_err(|error| has_parent.then_some(error))?
+            }
+        };
+        blocks.push(Block { connected, transactions: Vec::new() });
     }
     let present_count = batch.headers.partition_point(|header| header.timestamp <= latest_timestamp);
     blocks.truncate(present_count);
     let deferred_timestamp = batch.headers.get(present_count).map(|header| header.timestamp);
-    Ok((state, ValidatedBatch { blocks, deferred_timestamp }))
+    Ok(ValidatedBatch { state: state.clone(), blocks, deferred_timestamp })
 }
 
-/// Checks that `record`, the last validated block, is the claimed tip.
-pub(super) fn check_claim(claim: BlockReference, record: &BlockRecord) -> Result<(), SyncError> {
-    let (claimed_work, work) = (claim.work, record.header.work);
-    match (record.hash == claim.hash, work >= claimed_work) {
-        (_, true) => Ok(()),
-        (true, false) => Err(SyncError::Violation(Violation::InflatedClaim { claimed_work, work })),
-        (false, false) => Err(SyncError::Undelivered),
+/// The part of a peer's chain that its announcement proves.
+pub(super) struct AnnouncedBranch {
+    /// The state at the last stored block of that chain.
+    pub fork_state: ChainState,
+    /// The blocks after it, up to the announced tip.
+    pub blocks: Vec<BlockReference>,
+}
+
+/// Returns `None` unless the announced headers start on the chain of `view`.
+pub(super) fn validate_announcement(
+    view: &StoreView,
+    announcement: &Announcement,
+) -> Result<Option<AnnouncedBranch>, ValidationError> {
+    let mut unknown = announcement.recent.clone();
+    if unknown.last_hash != announcement.tip.hash
+        || !contains_block(view, unknown.parent_height, unknown.parent_hash)
+    {
+        return Ok(None);
     }
-}
-
-/// Fails if the stored chain already holds `record`.
-pub(super) fn check_unknown(context: &SyncContext, record: &BlockRecord) -> Result<(), SyncError> {
-    match contains_block(&context.chain.store.view(), record.header.height, record.hash) {
-        true => Err(SyncError::Overtaken),
-        false => Ok(()),
+    while let Ok(record) = view.read_record(unknown.parent_height + 1)
+        && unknown.headers.first() == Some(&record.to_compact_header())
+        && contains_block(view, record.header.height, record.hash)
+    {
+        (unknown.parent_height, unknown.parent_hash) = (record.header.height, record.hash);
+        unknown.headers.remove(0);
+    }
+    let Ok(fork_state) = ChainState::load(view, unknown.parent_height) else { return Ok(None) };
+    match validate_batch(&mut fork_state.clone(), &unknown, &[], u64::MAX) {
+        Ok(ValidatedBatch { blocks, .. }) => {
+            let blocks = Vec::from_iter(blocks.iter().map(|block| block.connected.record.to_reference()));
+            Ok(Some(AnnouncedBranch { fork_state, blocks }))
+        }
+        Err(error) => error.map_or(Ok(None), Err),
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use superblock_chain::{ChainView, MemoryChain};
-use superblock_node::peer::protocol::{MAXIMUM_BATCH_LENGTH, PeerRequest};
+use superblock_node::peer::protocol::{MAXIMUM_BATCH_LENGTH, PeerRequest, PeerResponse};
 use superblock_testkit::hostile_peer::{PeerScript, ScriptPlayer};
 
 use crate::{fixture::*, scripted_peer::ScriptedPeer};
@@ -59,10 +59,12 @@ async fn stalled_inbound_forks_share_one_fork_of_disk_and_do_not_block_an_outbou
     for index in 0..4 {
         let body_heights = body_heights.clone();
         let script = PeerScript::new(&mine_fork(&index.to_string())).unwrap();
-        let player = ScriptPlayer::from(script.filter_responses(move |request, response| {
-            let height = if let PeerRequest::Bodies(blocks) = request { blocks[0].0 } else { 0 };
-            body_heights[index].fetch_max(height, Relaxed);
-            (height < STALL_HEIGHT).then_some(response)
+        let player = ScriptPlayer::from(script.filter_responses(move |request, mut response| {
+            if let (PeerRequest::Bodies(blocks), PeerResponse::Bodies(bodies)) = (request, &mut response) {
+                bodies.truncate(blocks.partition_point(|(height, _)| *height < STALL_HEIGHT));
+                body_heights[index].fetch_max(blocks[bodies.len().saturating_sub(1)].0, Relaxed);
+            }
+            (response != PeerResponse::Bodies(Vec::new())).then_some(response)
         }));
         let link = player.connect(node.address()).await.unwrap();
         tokio::spawn(async move { player.run_session(link).await });

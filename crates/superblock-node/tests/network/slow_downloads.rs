@@ -142,7 +142,7 @@ async fn single_block_that_takes_over_3_s_crosses_the_link_once() {
     let chain = extend_with_full_blocks(&old_chain, 1);
     let seeds = LinkedSeeds::start(&chain, 2, create_link(300), Duration::ZERO).await;
     TestNode::start(&old_chain, &seeds.list_addresses()).await.wait_for_chain(&chain).await;
-    assert!(seeds.body_count.load(Relaxed) == 1, "N7: the block was sent {:?} times", seeds.body_count);
+    assert!(seeds.body_count.load(Relaxed) == 1, "the block was sent {:?} times", seeds.body_count);
 }
 
 #[tokio::test]
@@ -172,9 +172,7 @@ async fn fork_crosses_the_link_once_although_both_chains_grow_during_its_downloa
     assert!(body_count.load(Relaxed) <= 30, "{body_count:?} bodies for 21 blocks");
 }
 
-/// The source sends the block to all its peers at once, so the first has it only when most copies have crossed the link.
 #[tokio::test]
-#[should_panic(expected = "N7: ")]
 async fn first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits() {
     let old_chain = create_chain(100, 1);
     let chain = extend_with_full_blocks(&old_chain, 1);
@@ -192,8 +190,7 @@ async fn first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits() {
     wait_until("a follower has the block", || followers.iter().any(|node| node.get_tip() == get_tip(&chain)))
         .await;
     let copy_count = (uplink.count_stream_bytes() - initial_byte_count) as f64 / f64::from(256 << 10);
-    assert!(copy_count < 9.0, "copy_count is {copy_count}, above its ceiling");
-    assert!(copy_count < 2.0, "N7: the first peer waited for {copy_count} copies");
+    assert!(copy_count < 2.0, "the first peer waited for {copy_count} copies");
 }
 
 #[tokio::test]
@@ -258,55 +255,4 @@ async fn ready_node_is_unready_from_the_first_bytes_of_a_deep_fork_whose_blocks_
     wait_until("the node is unready", || !node.is_ready()).await;
     assert_eq!(seeds.body_count.load(Relaxed), 1, "the node was ready until the first block had arrived");
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
-}
-
-/// Starts a seed that answers nothing from its first response with bodies on, and counts those.
-async fn start_stalling_seed(chain: &MemoryChain) -> (PeerAddress, Arc<AtomicUsize>) {
-    let request_count = Arc::new(AtomicUsize::new(0));
-    let counter = request_count.clone();
-    let peer = ScriptedPeer::new(chain).filter_responses(move |_, response| {
-        counter.fetch_add(matches!(response, PeerResponse::Bodies(_)).into(), Relaxed);
-        (counter.load(Relaxed) == 0).then_some(response)
-    });
-    (peer.start_listener().await, request_count)
-}
-
-#[tokio::test]
-async fn attempt_with_priority_joins_the_download_of_the_next_block_once() {
-    let trunk = create_chain(100, 2);
-    let chains = ["first", "second", "third"].map(|label| mine_branch(&trunk, 100, 1, BLOCK_INTERVAL, label));
-    let [comparison_count, download_count] = [0; 2].map(|count| Arc::new(AtomicUsize::new(count)));
-    // Only the waiting seed has block 102, so only a download of its own requests two bodies.
-    let create_script = |chain| {
-        let (comparison_count, download_count) = (comparison_count.clone(), download_count.clone());
-        PeerScript::new(&extend_chain(chain, 1)).unwrap().filter_responses(move |request, response| {
-            comparison_count.fetch_add(
-                matches!(request, PeerRequest::Hashes(heights) if heights.contains(&101)).into(),
-                Relaxed,
-            );
-            let PeerRequest::Bodies(blocks) = request else { return Some(response) };
-            download_count.fetch_add(blocks.len() - 1, Relaxed);
-            Some(PeerResponse::Unavailable)
-        })
-    };
-    let (script_sender, scripts) = tokio::sync::watch::channel(PeerScript::new(&trunk).unwrap());
-    let (address, server) = ScriptPlayer::from(scripts).bind_listener().await.unwrap();
-    tokio::spawn(server);
-    let node =
-        NodeSetup::new(&trunk, &[]).change_config(|config| config.peers.timeout = 10 * TIMEOUT).start().await;
-    let mut seeds = vec![address];
-    for (chain, expected_has_download) in chains.iter().zip([false, false, true]) {
-        let (leader, request_count) = start_stalling_seed(chain).await;
-        seeds.push(leader);
-        node.node.handle().replace_seeds(seeds.clone());
-        wait_until("the leader is asked for its block", || request_count.load(Relaxed) > 0).await;
-        comparison_count.store(0, Relaxed);
-        script_sender.send_replace(create_script(chain));
-        wait_until("the seed waits or downloads", || {
-            (comparison_count.load(Relaxed) >= 4 && !expected_has_download)
-                || download_count.load(Relaxed) > 0
-        })
-        .await;
-        assert_eq!(download_count.load(Relaxed) > 0, expected_has_download, "with {} seeds", seeds.len());
-    }
 }

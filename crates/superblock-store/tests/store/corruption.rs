@@ -121,17 +121,21 @@ fn repair_rejects_blocks_of_another_chain() {
 }
 
 #[test]
-fn repair_with_hashes_writes_the_same_blocks_and_rejects_a_wrong_hash() {
+fn repair_with_validated_blocks_writes_the_same_blocks_and_rejects_a_gap_and_a_wrong_end() {
     let (directory, model) = create_directory();
     let store = open_store(&directory).unwrap();
-    let blocks =
-        Vec::from_iter((17..33).zip(model.list_peer_blocks(17)).map(|(height, (header, transactions))| {
-            (header, Some(store.view().read_record(height).unwrap().hash), transactions)
-        }));
-    let mut wrong_blocks = blocks.clone();
-    wrong_blocks[3].1 = blocks[4].1;
-    assert!(store.repair_with_hashes(17, wrong_blocks).is_err());
-    model.assert_matches(&store.repair_with_hashes(17, blocks).unwrap());
+    let repair_segment = |heights: &[u64]| {
+        let mut repair = store.begin_repair(17)?;
+        heights
+            .iter()
+            .try_for_each(|height| repair.append_block(&store.view().read_block(*height).unwrap()))?;
+        store.finish_repair(repair)
+    };
+    let heights = Vec::from_iter(17..34);
+    assert!(matches!(repair_segment(&[17, 19]), Err(StoreError::Disconnected { height: 19, .. })));
+    assert!(matches!(repair_segment(&heights), Err(StoreError::Disconnected { height: 33, .. })));
+    assert!(matches!(repair_segment(&heights[..15]), Err(StoreError::WrongBlocks { height: 31, .. })));
+    model.assert_matches(&repair_segment(&heights[..16]).unwrap());
 }
 
 #[test]

@@ -1,9 +1,8 @@
 //! Rebuilds a new block's transactions from the pool, so that they do not cross the link a second time.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::sync::atomic::Ordering::Relaxed;
 
 use superblock_chain::{Hash, Transaction, payload};
-use tokio::time::Instant;
 
 use crate::{
     NodeHandle,
@@ -17,22 +16,21 @@ use crate::{
 /// A body up to this size fits TCP's initial window, so it is sent whole: short ids can cost a second round trip.
 const MAXIMUM_WHOLE_BYTES: usize = 12 << 10;
 
-/// Acts as [`Peer::send_timed_request`], but takes the transactions of a next block from the pool where it can.
+/// Acts as [`Peer::send_request`], but takes the transactions of a next block from the pool where it can.
 pub(crate) async fn request_block_data(
     handle: &NodeHandle,
     peer: &Peer,
     request: PeerRequest,
-) -> (PeerResponse, Duration) {
-    let start_time = Instant::now();
+) -> PeerResponse {
     if let PeerRequest::Bodies(blocks) = &request
         && let [(height, payload_root)] = blocks[..]
         && peer.relay.accepts_updates.load(Relaxed)
         && matches!(height.checked_sub(handle.load_snapshot().tip().height), Some(0 | 1))
         && let Some(response) = rebuild_body(handle, peer, height, payload_root).await
     {
-        return (response, start_time.elapsed());
+        return response;
     }
-    peer.send_timed_request(request).await
+    peer.send_request(request).await
 }
 
 /// Returns `None` if the result does not have `payload_root`, which a collision of short ids can cause.

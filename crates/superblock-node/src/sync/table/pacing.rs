@@ -1,0 +1,96 @@
+//! How much one download requests at once, and when it is stalled.
+//!
+//! A slow source and a slow local link look alike, and on a slow link each repeated request slows the download further.
+//! So a download counts as stalled only while all its sources together send far less than the link is known to carry.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The requests in flight are those that the link delivers in this time.
+const WINDOW_DURATION: Duration = Duration::from_secs(2);
+/// The window's greatest growth per round trip, because one short response can arrive in a burst.
+const MAXIMUM_GROWTH: f64 = 8.0;
+/// Fewer bytes say little about a link's rate.
+const SAMPLE_BYTE_COUNT: u64 = 64 << 10;
+/// In bytes per second: the range and the initial value of [`MinimumRate`]. A full block takes 2, 11 and 170 s at these.
+const HIGHEST_RATE: f64 = 128e3;
+const INITIAL_RATE: f64 = 24e3;
+const LOWEST_RATE: f64 = 1.5e3;
+/// The silence before a stall is at least the time for this many bytes at the minimum rate.
+const SILENCE_BYTE_COUNT: f64 = 16e3;
+const MINIMUM_SILENCE: Duration = Duration::from_millis(200);
+const MAXIMUM_SILENCE: Duration = Duration::from_secs(2);
+/// The longest pause that earlier bytes excuse.
+const MAXIMUM_CREDIT: Duration = Duration::from_secs(1);
+
+/// A quarter of the rate that the node's link has shown, in bytes per second.
+pub(super) struct MinimumRate(f64);
+
+impl Default for MinimumRate {
+    fn default() -> Self {
+        Self(INITIAL_RATE)
+    }
+}
+
+pub(super) struct Pacer {
+    /// The expected bytes of the responses that may be in flight. One always may.
+    pub window: u64,
+    /// The bytes that the sources have sent while they had requests.
+    pub received_byte_count: u64,
+    /// The time up to which the download has kept the minimum rate.
+    progress_time: Instant,
+    /// The stalls since the last useful response.
+    stall_count: u32,
+    /// Whether an outbound peer was asked after such a stall.
+    is_repeating: bool,
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        Self { window: 0, received_byte_count: 0, progress_time: now, stall_count: 0, is_repeating: false }
+    }
+
+    /// `is_first` means that no other request is awaited.
+    pub fn record_request(&mut self, is_first: bool, is_outbound: bool, now: Instant) {
+        self.is_repeating |= self.stall_count > 0 && is_outbound;
+        if is_first {
+            self.progress_time = now;
+        }
+    }
+
+    pub fn record_bytes(&mut self, byte_count: u64, minimum_rate: &MinimumRate, now: Instant) {
+        self.received_byte_count += byte_count;
+        let own_rate = self.window as f64 / WINDOW_DURATION.as_secs_f64();
+        let required_rate = minimum_rate.0.max(own_rate / 8.0) / 4f64.powi(self.stall_count.min(4) as i32);
+        let credit = Duration::from_secs_f64(byte_count as f64 / required_rate);
+        self.progress_time = (self.progress_time + credit).min(now + MAXIMUM_CREDIT);
+    }
+
+    /// Records a response with blocks, during whose `duration` all sources together sent `byte_count` bytes.
+    pub fn record_sample(&mut self, byte_count: u64, duration: Duration, minimum_rate: &mut MinimumRate) {
+        let growth = WINDOW_DURATION.div_duration_f64(duration).min(MAXIMUM_GROWTH);
+        let window = (byte_count as f64 * growth) as u64;
+        self.window = window.max(window.midpoint(self.window));
+        if byte_count >= SAMPLE_BYTE_COUNT {
+            // Only two sources that are slow together show a slow link.
+            let lower_bound = if self.is_repeating { LOWEST_RATE } else { minimum_rate.0 };
+            minimum_rate.0 =
+                (byte_count as f64 / duration.as_secs_f64() / 4.0).clamp(lower_bound, HIGHEST_RATE);
+        }
+    }
+
+    pub fn record_useful_response(&mut self, now: Instant) {
+        (self.progress_time, self.stall_count, self.is_repeating) = (now, 0, false);
+    }
+
+    /// Returns when the download is stalled unless more bytes arrive, if the fastest awaited source has `latency`.
+    pub fn get_stall_time(&self, latency: Duration, minimum_rate: &MinimumRate) -> Instant {
+        let silence = Duration::from_secs_f64(SILENCE_BYTE_COUNT / minimum_rate.0).max(3 * latency);
+        self.progress_time + (silence.max(MINIMUM_SILENCE) * (self.stall_count + 1)).min(MAXIMUM_SILENCE)
+    }
+
+    pub fn record_stall(&mut self, now: Instant) {
+        (self.progress_time, self.stall_count) = (now, self.stall_count + 1);
+    }
+}

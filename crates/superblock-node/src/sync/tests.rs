@@ -1,0 +1,314 @@
+//! The downloads of a node on the in-memory transport. Times are simulated, and computing takes none.
+
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures_util::future::join_all;
+use superblock_chain::{ChainView, MemoryChain, payload::MAXIMUM_PAYLOAD_BYTES};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
+
+use super::repair::repair_segments;
+use crate::{
+    memory_network::{MemoryLink, MemoryNode, MockPeer, UNLIMITED_RATE, create_genesis, mine_blocks},
+    peer::protocol::{PeerRequest, PeerResponse},
+};
+
+const FULL: usize = MAXIMUM_PAYLOAD_BYTES;
+
+fn create_peer(chain: &MemoryChain, is_outbound: bool, bytes_per_second: u64) -> MockPeer {
+    MockPeer { is_outbound, uplink: MemoryLink::new(bytes_per_second), ..MockPeer::new(chain) }
+}
+
+fn filter_responses(
+    peer: MockPeer,
+    filter: impl Fn(&PeerRequest, PeerResponse) -> Option<PeerResponse> + Send + Sync + 'static,
+) -> MockPeer {
+    MockPeer { filter: Arc::new(filter), ..peer }
+}
+
+async fn connect_peers(node: &MemoryNode, peer: &MockPeer, count: usize) {
+    join_all((0..count).map(|_| node.connect(peer))).await;
+}
+
+#[track_caller]
+fn assert_below(duration: Duration, limit_seconds: f64) {
+    assert!(
+        duration.as_secs_f64() < limit_seconds,
+        "duration is {duration:?}, expected under {limit_seconds} s"
+    );
+}
+
+#[track_caller]
+fn assert_byte_ratio(node: &MemoryNode, needed_byte_count: usize, limit: f64) {
+    let ratio = node.link.count_received_bytes() as f64 / needed_byte_count as f64;
+    assert!((0.95..limit).contains(&ratio), "the node received {ratio} times the needed bytes");
+}
+
+/// Returns the bytes of the headers of a chain with `block_count` empty blocks.
+fn count_header_bytes(block_count: u64) -> usize {
+    7 * block_count as usize
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_are_pipelined_over_all_peers() {
+    let genesis = create_genesis(150_000);
+    let (node, chain) =
+        (MemoryNode::start(&genesis, UNLIMITED_RATE, |_| {}), mine_blocks(&genesis, 150_000, 0));
+    connect_peers(&node, &MockPeer::new(&chain), 4).await;
+    assert_below(node.wait_for_chain(&chain).await, 0.8);
+    assert_byte_ratio(&node, count_header_bytes(150_000), 1.05);
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_blocks_fill_the_link_and_cross_it_once_at_any_rate() {
+    let genesis = create_genesis(200);
+    for (bytes_per_second, block_count) in [(10_000_000, 200), (250_000, 12), (40_000, 12), (8_000, 12)] {
+        let chain = mine_blocks(&genesis, block_count as u64, FULL);
+        let node = MemoryNode::start(&genesis, bytes_per_second, |_| {});
+        connect_peers(&node, &MockPeer::new(&chain), 8).await;
+        let transfer_seconds = (block_count * FULL) as f64 / bytes_per_second as f64;
+        assert_below(node.wait_for_chain(&chain).await, 1.2 * transfer_seconds);
+        assert_byte_ratio(&node, block_count * FULL, 1.2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_blocks_cross_a_slow_link_once_whichever_peer_announces_first() {
+    // In the last case the blocks come faster than the link carries them.
+    for (bytes_per_second, interval) in [(250_000, 3), (60_000, 6), (15_000, 20), (60_000, 2)] {
+        let mut chain = create_genesis(30);
+        let node = MemoryNode::start(&chain, bytes_per_second, |_| {});
+        let peers = Vec::from_iter((0..8).map(|index| create_peer(&chain, index % 2 == 0, UNLIMITED_RATE)));
+        join_all(peers.iter().map(|peer| node.connect(peer))).await;
+        for index in 0..30 {
+            chain = mine_blocks(&chain, 1, FULL);
+            for peer in peers.iter().cycle().skip(index).take(peers.len()) {
+                peer.replace_chain(&chain);
+                sleep(Duration::from_secs(interval) / 8).await;
+            }
+        }
+        node.wait_for_chain(&chain).await;
+        assert_byte_ratio(&node, 30 * FULL, 1.15);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_learns_that_its_link_has_become_slow() {
+    let mut chain = create_genesis(30);
+    let (node, fast_peer) = (MemoryNode::start(&chain, UNLIMITED_RATE, |_| {}), MockPeer::new(&chain));
+    node.connect(&fast_peer).await;
+    chain = mine_blocks(&chain, 1, FULL);
+    fast_peer.replace_chain(&chain);
+    node.wait_for_chain(&chain).await;
+    let peers = create_peer(&chain, true, 30_000);
+    connect_peers(&node, &peers, 8).await;
+    for _ in 0..20 {
+        chain = mine_blocks(&chain, 1, FULL);
+        peers.replace_chain(&chain);
+        sleep(Duration::from_secs(30)).await;
+    }
+    assert_eq!(node.get_tip().height, 21);
+    assert_byte_ratio(&node, 21 * FULL, 1.15);
+}
+
+#[tokio::test(start_paused = true)]
+async fn inbound_peer_is_asked_without_delay() {
+    let genesis = create_genesis(1);
+    let (node, chain) = (MemoryNode::start(&genesis, UNLIMITED_RATE, |_| {}), mine_blocks(&genesis, 1, 100));
+    node.connect(&MockPeer::new(&genesis)).await;
+    node.connect(&create_peer(&chain, false, UNLIMITED_RATE)).await;
+    assert_below(node.wait_for_chain(&chain).await, 0.11);
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_or_slow_first_announcer_delays_a_block_by_a_bounded_time() {
+    // The node has not seen a fast transfer yet, so 30 KB/s could be its link's rate. The second block shows that it is not.
+    for (bytes_per_second, limits) in [(0, [1.0, 0.7]), (2_000, [1.2, 0.7]), (30_000, [9.0, 0.7])] {
+        let mut chain = create_genesis(3);
+        let (node, honest) = (MemoryNode::start(&chain, UNLIMITED_RATE, |_| {}), MockPeer::new(&chain));
+        node.connect(&honest).await;
+        for limit_seconds in limits {
+            chain = mine_blocks(&chain, 1, FULL);
+            let hostile = create_peer(&chain, false, bytes_per_second.max(2_000));
+            node.connect(&filter_responses(hostile, move |_, response| {
+                (bytes_per_second > 0).then_some(response)
+            }))
+            .await;
+            honest.replace_chain(&chain);
+            assert_below(node.wait_for_chain(&chain).await, limit_seconds);
+            chain = mine_blocks(&chain, 1, FULL);
+            honest.replace_chain(&chain);
+            node.wait_for_chain(&chain).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hostile_sources_that_come_first_do_not_stall_a_catch_up() {
+    let genesis = create_genesis(20_100);
+    let chain = mine_blocks(&mine_blocks(&mine_blocks(&genesis, 10_000, 8), 40, FULL), 10_000, 0);
+    let (peer, lighter) = (
+        MockPeer { round_trip: Duration::from_millis(10), ..MockPeer::new(&chain) },
+        mine_blocks(&genesis, 20_039, 0),
+    );
+    let hostile_peers = [
+        filter_responses(peer.clone(), |_, _| None),
+        filter_responses(peer.clone(), |_, _| Some(PeerResponse::Unavailable)),
+        filter_responses(peer.clone(), |request, response| {
+            (!matches!(request, PeerRequest::Bodies(_))).then_some(response)
+        }),
+        filter_responses(peer.clone(), |_, mut response| {
+            if let PeerResponse::Bodies(bodies) = &mut response {
+                bodies.truncate(1);
+            }
+            Some(response)
+        }),
+        // It announces the honest tip, and names and serves another chain.
+        filter_responses(peer.clone(), move |request, _| {
+            crate::peer::respond_from_chain(&lighter, request).ok()
+        }),
+        MockPeer { uplink: MemoryLink::new(30_000), ..peer },
+    ];
+    for (index, hostile) in hostile_peers.into_iter().enumerate() {
+        for (is_outbound, hostile_count, is_honest_outbound) in
+            [(true, 3, true), (false, 30, true), (true, 1, false)]
+        {
+            let node = MemoryNode::start(&genesis, 10_000_000, |_| {});
+            connect_peers(&node, &MockPeer { is_outbound, ..hostile.clone() }, hostile_count).await;
+            node.connect(&create_peer(&chain, is_honest_outbound, UNLIMITED_RATE)).await;
+            let duration = node.wait_for_chain(&chain).await;
+            assert!(
+                duration < Duration::from_secs(10),
+                "{hostile_count} peers of kind {index} took {duration:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_that_reveals_one_block_at_a_time_does_not_slow_a_catch_up() {
+    let mut prefix = create_genesis(5000);
+    let (node, chain) = (MemoryNode::start(&prefix, UNLIMITED_RATE, |_| {}), mine_blocks(&prefix, 5000, 8));
+    let hostile = MockPeer { round_trip: Duration::from_millis(2), ..MockPeer::new(&prefix) };
+    node.connect(&hostile).await;
+    let reveal_blocks = async {
+        loop {
+            prefix = mine_blocks(&prefix, 1, 8);
+            hostile.replace_chain(&prefix);
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let catch_up = async {
+        node.connect(&MockPeer::new(&chain)).await;
+        node.wait_for_chain(&chain).await
+    };
+    tokio::select! {
+        () = reveal_blocks => {}
+        duration = catch_up => assert_below(duration, 1.5),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reconnecting_peers_that_prove_a_deep_fork_and_then_stall_do_not_delay_an_honest_seed() {
+    let trunk = mine_blocks(&create_genesis(5100), 2000, 0);
+    let (old_chain, chain) = (mine_blocks(&trunk, 3000, 0), mine_blocks(&trunk, 3100, 8));
+    let node = MemoryNode::start(&old_chain, UNLIMITED_RATE, |_| {});
+    let stall_connections = (0..12).map(async |index| {
+        let peer = create_peer(&mine_blocks(&trunk, 3100 - index, 8), false, UNLIMITED_RATE);
+        let peer = filter_responses(peer, |request, response| {
+            (!matches!(request, PeerRequest::Bodies(_))).then_some(response)
+        });
+        loop {
+            node.connect(&peer).await;
+            sleep(Duration::from_millis(700)).await;
+        }
+    });
+    let connect_seed = async {
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(node.get_tip().height, 5000);
+        node.connect(&MockPeer::new(&chain)).await;
+        node.wait_for_chain(&chain).await
+    };
+    tokio::select! {
+        _ = join_all(stall_connections) => {}
+        duration = connect_seed => assert_below(duration, 3.0),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_of_a_deep_fork_cross_the_link_once() {
+    let trunk = mine_blocks(&create_genesis(21_000), 100, 0);
+    let (old_chain, chain) =
+        (mine_blocks(&mine_blocks(&trunk, 1, 8), 20_000, 0), mine_blocks(&trunk, 20_002, 0));
+    let node = MemoryNode::start(&old_chain, 50_000, |_| {});
+    connect_peers(&node, &MockPeer::new(&chain), 4).await;
+    node.wait_for_chain(&chain).await;
+    assert_byte_ratio(&node, count_header_bytes(20_002), 1.1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_beyond_the_memory_limit_are_requested_again_and_must_be_the_proven_ones() {
+    const BLOCK_COUNT: u64 = 120_000;
+    let genesis = create_genesis(BLOCK_COUNT + 2);
+    let [old_chain, heavier, lighter] = [(1, 0), (2, 1), (3, 0)]
+        .map(|(label, lead)| mine_blocks(&mine_blocks(&genesis, 1, label), BLOCK_COUNT + lead, 0));
+    let (node, first_height) =
+        (MemoryNode::start(&old_chain, UNLIMITED_RATE, |_| {}), Arc::new(AtomicU64::new(0)));
+    let (highest_height, repeated_height) = (AtomicU64::new(0), first_height.clone());
+    let hostile =
+        filter_responses(
+            create_peer(&heavier, false, UNLIMITED_RATE),
+            move |request, response| match request {
+                PeerRequest::Headers(range)
+                    if highest_height.fetch_max(range.last_height, Relaxed) >= range.last_height =>
+                {
+                    repeated_height.compare_exchange(0, range.parent_height, Relaxed, Relaxed).ok();
+                    crate::peer::respond_from_chain(&lighter, request).ok()
+                }
+                _ => Some(response),
+            },
+        );
+    node.connect(&hostile).await.wait_until_closed().await;
+    assert!((100_000..BLOCK_COUNT).contains(&first_height.load(Relaxed)), "first_height is {first_height:?}");
+    assert_eq!(node.get_tip(), old_chain.state().tip().to_reference());
+    node.connect(&create_peer(&heavier, false, UNLIMITED_RATE)).await;
+    node.wait_for_chain(&heavier).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn repair_is_pipelined_and_survives_sources_of_another_chain() {
+    let genesis = create_genesis(60_020);
+    let chain = mine_blocks(&mine_blocks(&genesis, 60_000, 0), 20, FULL);
+    for (other_count, limit_seconds, byte_ratio) in [(0, 1.5, 1.02), (3, 15.0, 1.4)] {
+        let node = MemoryNode::start(&chain, UNLIMITED_RATE, |config| {
+            let paths = fs::read_dir(&config.data_directory).unwrap().map(|entry| entry.unwrap().path());
+            let is_lost = |path: &std::path::PathBuf| {
+                path.file_name().unwrap().to_string_lossy().starts_with("000000000001-")
+            };
+            paths.filter(is_lost).for_each(|path| fs::remove_file(path).unwrap());
+        });
+        connect_peers(
+            &node,
+            &MockPeer::new(&mine_blocks(&mine_blocks(&genesis, 1, 8), 3000, 0)),
+            other_count,
+        )
+        .await;
+        connect_peers(&node, &MockPeer::new(&chain), 3).await;
+        let (context, start_time) = (node.context.clone(), Instant::now());
+        assert!(context.chain.store.view().read_record(1).is_err());
+        tokio::spawn(async move { repair_segments(&context, mpsc::channel(1).1).await });
+        node.wait_for_chain(&chain).await;
+        assert_below(start_time.elapsed(), limit_seconds);
+        assert_eq!(node.context.chain.store.view().verify_chain(|_| {}).defects, []);
+        assert_byte_ratio(&node, count_header_bytes(60_000) + 20 * FULL, byte_ratio);
+    }
+}
