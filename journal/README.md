@@ -39,6 +39,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [dispute-costs](dispute-costs.md) | What a dispute costs | |
 | [ergo-comparison](ergo-comparison.md) | Comparing with ergo-nipopow | |
 | [fair-pool](fair-pool.md) | A fair transaction pool | |
+| [figures-0.4](figures-0.4.md) | Figures of 0.4.0 | |
 | [figures-before-0.4](figures-before-0.4.md) | Figures from the development of 0.4 | |
 | [final-check](final-check.md) | The final check | |
 | [final-check-0.4](final-check-0.4.md) | The final check of 0.4.0 | |
@@ -63,6 +64,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [node-scheduler](node-scheduler.md) | One scheduler for all client work | |
 | [one-evidence](one-evidence.md) | One evidence for the whole call | |
 | [overload](overload.md) | Overload: a long queue for connections, and admission before a sync starts | [relayed-claims](relayed-claims.md) |
+| [overload-benchmark](overload-benchmark.md) | An overload on three cores | |
 | [payments](payments.md) | Sends, resends and the search for payments | |
 | [peer-network](peer-network.md) | A network of 1,000 nodes | |
 | [performance-0.2](performance-0.2.md) | The figures of 0.2.0 | [relay-load](relay-load.md) |
@@ -92,6 +94,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [transport](transport.md) | Transport: Noise NK, with AWS-LC on the node | |
 | [trusted-core](trusted-core.md) | A trusted core that judges every timeout | partly: [late-claims](late-claims.md) |
 | [wallet-api](wallet-api.md) | The wallet API, its state and its payment proofs | |
+| [wallet-cpu](wallet-cpu.md) | The CPU time and memory of a sync, in a wallet and in the load generator | |
 | [wallet-daily-work](wallet-daily-work.md) | Sending, many payments and cheap following | partly: [payments](payments.md) |
 | [wallet-networks](wallet-networks.md) | The wallet on real networks: dead machines, names, blocked UDP and slow links | partly: [trusted-core](trusted-core.md), [names](names.md) |
 | [wallet-state](wallet-state.md) | The wallet's state: no lock, no files in its logic, and stored notices | |

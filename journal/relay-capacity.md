@@ -1,7 +1,7 @@
 # The capacity of relayed claims
 
 **Problem.** After [relay-load.md](relay-load.md), 20 one-core provers carried 14,000 syncs/s against a prototype's 22,000, and verified 2.5% of
-2 million phones. [performance.md](../docs/performance.md#separate-machines) has the workload. On the machines of this entry the prototype carries 26,000
+2 million phones. [performance.md](figures-0.4.md#separate-machines) has the workload. On the machines of this entry the prototype carries 26,000
 from 20 generators (p99 0.78 s twice; 1.36 s at 28,000), and 30,000 from 12, because fewer tunnels batch more packets.
 
 The evidence was the timeline of slow syncs, packets and connects per sync, context switches, and the waits inside a node. Each trial is one run of 8 to

@@ -1,7 +1,7 @@
 # Relayed claims on separate machines
 
 **Problem.** Relayed claims drained every overload in the simulator. On 20 real provers of one core, their first build was worse than 0.3.0: a p99
-of 4.2 s at 13,000 syncs/s, and 18% verified at 20,000. [performance.md](../docs/performance.md#separate-machines) has the machines and the workload.
+of 4.2 s at 13,000 syncs/s, and 18% verified at 20,000. [performance.md](figures-0.4.md#separate-machines) has the machines and the workload.
 
 ## Causes
 

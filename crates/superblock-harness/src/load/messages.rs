@@ -221,13 +221,14 @@ impl<'a> StreamObserver<'a> {
 
 /// Passes every input and action of `machine` on unchanged.
 pub(super) struct ObservedMachine<'a, M> {
-    machine: M,
+    /// A future holds two copies of its argument.
+    machine: Box<M>,
     observer: StreamObserver<'a>,
 }
 
 impl<'a, M> ObservedMachine<'a, M> {
     pub(super) fn new(machine: M, traffic: &'a SyncTraffic, indexes: &'a [usize]) -> Self {
-        Self { machine, observer: StreamObserver::new(traffic, indexes) }
+        Self { machine: Box::new(machine), observer: StreamObserver::new(traffic, indexes) }
     }
 }
 

@@ -1,0 +1,46 @@
+# The CPU time and memory of a sync
+
+## Problem
+
+With 125,000 phones on a machine, the generator lagged by 1.4 to 6 s. In one overload on a single machine, it ended 23% of the syncs as `suspended`.
+A sync cost it 2.3 ms. Most of that is the wallet's own work.
+
+## Roofline
+
+The mean phone of `load` receives 129 headers. The best of 30 to 40 timings on an EPYC core with SHA-NI:
+
+| work | count | each | total |
+|---|---|---|---|
+| SHA-256 compressions | 3,400 | 47 ns | 160 µs |
+| strict Ed25519 verifications | 8 | 50 µs | 400 µs |
+
+The compressions cannot overlap: a header's interlink chain starts with the previous header's hash. `Segment::decode` takes 184 µs,
+so it is within 15% of its limit. The 9 `sendmsg` calls add 160 µs on loopback, where they include the node's receive path.
+
+The host's speed varies: the same executable took 1.6 ms and 2.5 ms within five minutes. So executables were compared at the same time, or alternately.
+
+## Changes
+
+| change | gain by itself | verdict |
+|---|---|---|
+| Search the stored proof from the expected height | walk 127 to 118 µs | kept |
+| Compare interlinks without building one | walk 118 to 111 µs | kept |
+| One thread for each core, which reads its own phones' socket; measured with the two above | 2,112 and 2,009 to 1,748 and 1,823 µs on six cores; 5% on two | kept |
+| Do not check stored pairs of headers again | walk 111 to 75–100 µs | Rejected: 2% of a sync, for a further assumption in the trusted code. |
+| One division in `compute_difficulty`, not three | none | The profile gave it 5%, so I blamed the divisions. It is 12 ns a call. |
+| `verify` and a table of small-order points, not `verify_strict` | 50 to 44 µs a signature, without the table's cost | Rejected: 3%, for our own version of a security check. |
+| AWS-LC's verification | 50 to 42 µs | It is not strict, and the wallet is pure Rust. |
+| Precomputed multiples of each peer's key | 50 to 33 µs, from its parts | Only a generator sees a key twice, and its cache already serves relayed batches. |
+| Batch verification | not built | See below. |
+| A larger thread cache in glibc's allocator | none: 1,635 against 1,649 µs | |
+| `M_TOP_PAD`, against the `mprotect` calls of a growing heap | 306 to 296 µs an arrival | The profile gave them 18%. Within the noise. |
+
+A batch checks a random sum of the equations. A signer can add a point of small order, so that its signature passes some batches and fails alone.
+A staller could then block a phone with a claim that every monitor discards as forged. Direct claims also arrive one by one.
+
+The profile of a sync is now flat. Hashes have 14%, the allocator 10%, signatures 9% to 21%, the difficulty 7% and the kernel 15%.
+No further cache was added. One of decoded segments would save about 15%, and the phones would no longer hash what they receive.
+
+## Waiting phones
+
+A phone that holds a ticket sleeps, so a burst costs the generator memory, and the CPU time of its hellos.
