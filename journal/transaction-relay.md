@@ -1,0 +1,76 @@
+# The relay of transactions
+
+## Problem
+
+On 20 nodes, one send of 250 bytes cost 0.4.0 about 1,350 TCP segments and over 100 ms of CPU time, and two sends a second made most of 1,000 nodes unready.
+
+Each node told each of its 16 peers a sequence number, each peer asked for the ids, and the node answered. That is three writes and about one bare
+acknowledgement on every connection in each direction, 67 segments per node, to deliver bytes that one segment holds. Each request and response also went
+through a blocking thread. At 300 sends a second the 50 ms between lists capped the packets, but the whole pool was ranked again after each change.
+
+**Roofline.** A node must receive the bytes once: one segment, one acknowledgement and one wake-up per send at a low rate, and 52 full segments a second at 300 sends.
+The keepalives cost 13 segments a second whatever happens, so anything that fits in them is free.
+
+## Options
+
+`scripts/measure-transactions` on 20 nodes and 3 cores, one run each, with the switches of commit 047d2e56. The figures are per node and second. They include the idle
+node, which then took 5 to 7 ms, and at 300 sends 70 segments of the HTTP submissions. The delay is the mean on loopback.
+
+| design | segments at 5 | CPU ms at 5 | segments at 300 | KB at 300 | CPU ms at 300 | delay ms at 300 |
+|---|---|---|---|---|---|---|
+| 0.4.0 (saturates the cores at 300) | 354 | 26 | 1,273 | 400 | 123 | 97 |
+| batches of short ids to all peers, then a request | 100 | 12.5 | 631 | 210 | 84 | 196 |
+| batches of transactions to all peers | 92 | 8.9 | 792 | 730 | 53 | 124 |
+| short ids on the push links, then a request | 47 | 7.9 | 319 | 155 | 28 | 322 |
+| **transactions on the push links** | 34 | 6.8 | 290 | 226 | 23 | 163 |
+| the same, with whole blocks | 34 | 7.5 | 350 | 300 | 28 | 155 |
+| the same, in batches of 25 ms | 34 | 6.4 | 376 | 253 | 38 | 45 |
+| the same, in batches of 200 ms | 31 | 6.6 | 273 | 241 | 24 | 317 |
+| the same, with one selected peer | 23 | 9.0 | 227 | 165 | 32 | 1,023 |
+
+With one selected peer the push links do not connect the network, and each gap waits for a keepalive. With two, a node has four links, and receives a transaction twice.
+A request saves those bytes but costs more packets, so only transactions over 2 KiB use one.
+
+These were rejected on paper:
+
+| option | reason |
+|---|---|
+| Plumtree's single tree | Each node replaces a peer every 10 s, so a tree of 1,000 nodes would break 12 times a second. |
+| Erlay's set reconciliation | It saves the bytes of ids, but needs a round trip on each connection. Ids in a keepalive need no packet. |
+| No announcement to a peer that has the transaction | The [fair pool](fair-pool.md) needs every offer. A hostile node could deliver a payment first, and then evict it. Only the bytes are omitted. |
+| Short ids of 8 bytes | With thousands of targets, a collision with some payment would take about 2^50 hashes. |
+
+## Results
+
+Commit 3b1e3d98 against 0.4.0, alternately, for the whole network of 20 nodes and per send. The idle cost is included; [other work](large-lists.md) lowered it from 6.5 to 1.9 ms per node and second.
+
+| sends a second | segments, 0.4.0 | now | CPU ms, 0.4.0 | now | mean delay ms, 0.4.0 | now |
+|---|---|---|---|---|---|---|
+| 5 | 1,340, 1,386, 1,345 | 143, 142, 142 | 127, 108, 116 | 12.7, 12.1, 13.5 | 53, 45, 50 | 49, 44, 51 |
+| 300 | 85, 103, 100 | 19.7, 19.7, 22.3 | 11.5, 10.5, 11.7 | 1.3, 1.4, 2.1 | 71, 71, 67 | 190, 202, 213 |
+| 300, again | 105, 101, 99 | 19.5, 19.8, 19.1 | 10.7, 12.1, 12.6 | 1.5, 1.4, 1.6 | 68, 71, 73 | 225, 208, 173 |
+
+The second series at 300 also counted the HTTP submissions: 4.7 segments per send in both releases. The runs differ by their random blocks, because a backlog is announced again after each.
+Between nodes, a send at 300 a second thus takes 15 segments, against a roofline of 3.5 without acknowledgements. At 5 a second it takes 4.5 per node above the idle rate, against 2.
+
+| mean delay ms at a round trip of 100 ms, 5 sends a second | 0.4.0 | now |
+|---|---|---|
+| 20 nodes | 370, 380, 382 | 178, 190, 209 |
+| half of each release | | 294, 310, 323 |
+| 15 of 29 nodes are paused | 468, 488, 528 | 565, 1,259, 1,307 |
+
+At 17 sends a second, a node took 59 segments and 6.7 ms a second among 200 nodes, and 60 and 6.3 ms among 1,000, on 8 cores. None of those became unready in 2 minutes with 3 blocks.
+In an earlier run, 7 had been unready at some time; that version of the script also counted the start. The profile is flat: wake-ups and cold caches, two fifths of it in system calls.
+
+## Details, each with the case that needs it
+
+- **New offers are ranked against stored shares.** A whole ranking visits 16 offers of up to 2,048 transactions. It now runs after a block, or for over 256 offers at once.
+- **The eviction index exists only in a full pool.** It took a dozen tree operations for each offer. Its gain was not measured alone.
+- **Only two blocks' bytes are pushed per tip, and none to a peer that lacks several blocks.** A receiver cannot refuse a push. Floods have their own budget, so they cannot use up that of payments.
+- **Each peer has 2 ms of a batch.** A pushed transaction that an old block holds costs a read of that block, and the first version let one inbound peer delay every batch.
+- **A block of up to 12 KiB travels whole.** Blocks overtake the newest transactions, so short ids often need a second round trip.
+
+## Wrong guesses
+
+The first version (e42ad8c4) kept 0.4.0's requests for anything that was not pushed. With a backlog, their lists of full ids took 155 bytes per transaction and node.
+We also expected the bytes not to matter. At 300 sends a second and an MTU of 1,500 they decide the packets, and the second transfer inside the block was a sixth of those.
