@@ -25,12 +25,12 @@ The generator of 0.4.0 has only one. The tunnel gives each of its sessions and c
 
 ## What it shows
 
-0.4.0 with `--quick`, one run each on a busy host:
+0.4.0 with `--quick`, one run each:
 
 | case | result |
 |---|---|
-| `capacity` | 193 calls/s, with 76% of the core in the tunnel and 20% in the nodes |
-| `overload` at 750/s | a goodput of 4/s while phones arrive; 46% verified |
+| `capacity` | 245 calls/s, with 86% of the core in the tunnel and 13% in the nodes; 193 beside compilers |
+| `overload` at 950/s | no goodput while phones arrive; 0.9% verified |
 | `faults` at 95/s | no recovery within 15 s |
 
 At full size and 4,000/s, 1.7% verified within 30 s. So the small network collapses as the large one does.

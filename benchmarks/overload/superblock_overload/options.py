@@ -32,7 +32,7 @@ VARIANTS = {
 }
 # By option: the type, the default, the default with --quick, and the help text.
 SCALED_OPTIONS: dict[str, tuple[type, float, float, str]] = {
-    "capacity": (float, 800, 190, "syncs per second; the first load of the capacity case"),
+    "capacity": (float, 800, 240, "syncs per second; the first load of the capacity case"),
     "duration": (int, 20, 10, "seconds of overload or faults; twice the length of a step of the capacity case"),
     "timeout": (int, 120, 30, "seconds for each call; at most 30 in the cases with a steady load"),
     "recovery": (int, 60, 30, "seconds of steady load after DURATION"),
