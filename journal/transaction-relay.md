@@ -18,7 +18,7 @@ node, which then took 5 to 7 ms, and at 300 sends 70 segments of the HTTP submis
 
 | design | segments at 5 | CPU ms at 5 | segments at 300 | KB at 300 | CPU ms at 300 | delay ms at 300 |
 |---|---|---|---|---|---|---|
-| 0.4.0 (saturates the cores at 300) | 354 | 26 | 1,273 | 400 | 123 | 97 |
+| 0.4.0 (15 s instead of 20; it saturates the cores at 300) | 354 | 26 | 1,273 | 400 | 123 | 97 |
 | batches of short ids to all peers, then a request | 100 | 12.5 | 631 | 210 | 84 | 196 |
 | batches of transactions to all peers | 92 | 8.9 | 792 | 730 | 53 | 124 |
 | short ids on the push links, then a request | 47 | 7.9 | 319 | 155 | 28 | 322 |
@@ -61,6 +61,9 @@ Between nodes, a send at 300 a second thus takes 15 segments, against a roofline
 
 At 17 sends a second, a node took 59 segments and 6.7 ms a second among 200 nodes, and 60 and 6.3 ms among 1,000, on 8 cores. None of those became unready in 2 minutes with 3 blocks.
 In an earlier run, 7 had been unready at some time; that version of the script also counted the start. The profile is flat: wake-ups and cold caches, two fifths of it in system calls.
+
+In both pool-flood scenarios, with one core and with four per node, all 1,400 payments were mined within 2 blocks. The first version, like 0.4.0 in the same setting,
+needed a third block for some in `relayed-pool-flood`.
 
 ## Details, each with the case that needs it
 
