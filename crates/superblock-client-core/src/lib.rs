@@ -6,6 +6,7 @@
 pub mod call;
 #[allow(dead_code, reason = "the sync and the queries are moving onto it")]
 mod entries;
+mod json;
 pub mod peers;
 pub mod query;
 #[allow(dead_code, reason = "the sync and the queries are moving onto the scheduler")]

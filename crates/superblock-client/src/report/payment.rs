@@ -1,10 +1,11 @@
 //! The results of the calls about payments and blocks.
 
 use serde::{Serialize, Serializer};
-use superblock_chain::{BlockReference, Hash};
+use superblock_chain::Hash;
 
 use superblock_client_core::{
     query::{BlockStatus, Confirmation, Payment, PaymentEvent, PaymentStatus},
+    serialize_fields,
     state::BlockId,
 };
 
@@ -46,22 +47,6 @@ impl PaymentReport {
     }
 }
 
-#[derive(Serialize)]
-struct PaymentJson<'a> {
-    status: &'static str,
-    payment_status: PaymentStatus,
-    reason: Option<&'static str>,
-    block: Option<BlockReference>,
-    block_timestamp: Option<u64>,
-    confirmation_count: Option<u64>,
-    proof_byte_count: Option<usize>,
-    asked_peer_count: usize,
-    answered_peer_count: usize,
-    payments: [Payment; 1],
-    byte_count: u64,
-    sync: &'a SyncReport,
-}
-
 impl Serialize for PaymentReport {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let payment_status = self.get_status();
@@ -71,10 +56,10 @@ impl Serialize for PaymentReport {
             (Ok(_), PaymentStatus::Unknown) => Some("too_few_payment_answers"),
             (Err(reason), PaymentStatus::Unknown) => Some(reason.get_code()),
         };
-        let json = PaymentJson {
+        serialize_fields!(serializer, {
             status: if self.confirmation.is_some() { "confirmed" } else { "unconfirmed" },
-            payment_status,
-            reason,
+            payment_status: payment_status,
+            reason: reason,
             block: self.confirmation.map(|confirmation| confirmation.block),
             block_timestamp: self.confirmation.map(|confirmation| confirmation.block_timestamp),
             confirmation_count: self.confirmation.map(|confirmation| confirmation.confirmation_count),
@@ -83,9 +68,8 @@ impl Serialize for PaymentReport {
             answered_peer_count: self.answered_peer_count,
             payments: [self.to_payment()],
             byte_count: self.sync.byte_count,
-            sync: &self.sync,
-        };
-        json.serialize(serializer)
+            sync: self.sync,
+        })
     }
 }
 

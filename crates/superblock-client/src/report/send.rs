@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Serialize, Serializer};
 use superblock_chain::Hash;
+use superblock_client_core::serialize_fields;
 use superblock_wire::{PeerAddress, SendRefusal};
 
 use crate::{NetworkFailure, SendStatus, UndecidedReason};
@@ -77,40 +78,15 @@ impl SendReport {
     }
 }
 
-#[derive(Serialize)]
-struct RefusalJson<'a> {
-    peer: &'a PeerAddress,
-    reason: &'static str,
-    message: String,
-}
-
-#[derive(Serialize)]
-struct SendJson<'a> {
-    status: &'static str,
-    payment_status: SendStatus,
-    is_withdrawn: bool,
-    reason: Option<&'static str>,
-    retry_after_ms: Option<u64>,
-    state_recovery: &'a Option<String>,
-    save_error: &'a Option<String>,
-    id: Hash,
-    accepted_peer_count: usize,
-    asked_peer_count: usize,
-    refusals: Vec<RefusalJson<'a>>,
-    network_failure: Option<&'static str>,
-    byte_count: u64,
-    queued_ms: f64,
-    elapsed_ms: f64,
+impl Serialize for Refusal {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serialize_fields!(serializer, { peer: self.peer, reason: self.reason.get_code(), message: self.reason.to_string(), })
+    }
 }
 
 impl Serialize for SendReport {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let refusals = self.refusals.iter().map(|Refusal { peer, reason }| RefusalJson {
-            peer,
-            reason: reason.get_code(),
-            message: reason.to_string(),
-        });
-        let json = SendJson {
+        serialize_fields!(serializer, {
             status: match self.status {
                 _ if self.accepted_peer_count > 0 => "accepted",
                 SendStatus::NotSent => "not_accepted",
@@ -120,17 +96,16 @@ impl Serialize for SendReport {
             is_withdrawn: self.is_withdrawn,
             reason: self.reason.as_ref().map(UndecidedReason::get_code),
             retry_after_ms: self.retry_after.map(|delay| delay.as_millis() as u64),
-            state_recovery: &self.state_recovery,
-            save_error: &self.save_error,
+            state_recovery: self.state_recovery,
+            save_error: self.save_error,
             id: self.id,
             accepted_peer_count: self.accepted_peer_count,
             asked_peer_count: self.asked_peer_count,
-            refusals: refusals.collect(),
+            refusals: self.refusals,
             network_failure: self.network_failure.as_ref().map(NetworkFailure::get_code),
             byte_count: self.byte_count,
             queued_ms: self.queued_duration.as_micros() as f64 / 1000.0,
             elapsed_ms: self.elapsed.as_micros() as f64 / 1000.0,
-        };
-        json.serialize(serializer)
+        })
     }
 }

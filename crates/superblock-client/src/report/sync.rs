@@ -6,6 +6,7 @@ use rand::Rng;
 use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
 use superblock_client_core::{
+    serialize_fields,
     state::{Reorg, SentPayment},
     sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, SyncOutcome, UndecidedReason},
 };
@@ -225,55 +226,24 @@ impl SyncReport {
     }
 }
 
-#[derive(Serialize)]
-struct SyncJson<'a> {
-    status: &'static str,
-    reason: Option<&'static str>,
-    message: Option<String>,
-    can_retry: Option<bool>,
-    retry_after_ms: Option<u64>,
-    network_failure: Option<&'static str>,
-    stalled_peers: &'a [PeerAddress],
-    tip: Option<BlockReference>,
-    tip_timestamp: Option<u64>,
-    stable_tip: Option<BlockReference>,
-    previous_tip: Option<BlockReference>,
-    reorg: Option<Reorg>,
-    state_recovery: &'a Option<String>,
-    save_error: &'a Option<String>,
-    header_count: usize,
-    byte_count: u64,
-    round_trip_count: usize,
-    queued_ms: f64,
-    elapsed_ms: f64,
-    asked_peer_count: usize,
-    answered_peer_count: usize,
-    carrier: Option<Carrier>,
-    list_version: u64,
-    is_attested: bool,
-    excluded_peers: &'a [PublicKey],
-    peers: &'a [PeerSummary],
-    sends: &'a [SentPayment],
-}
-
 impl Serialize for SyncReport {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (verified, reason) = (self.result.as_ref().ok(), self.result.as_ref().err());
-        let json = SyncJson {
+        serialize_fields!(serializer, {
             status: if verified.is_some() { "verified" } else { "undecided" },
             reason: reason.map(UndecidedReason::get_code),
             message: self.describe_refusal(),
             can_retry: reason.map(UndecidedReason::can_retry),
             retry_after_ms: self.retry_after.map(|delay| delay.as_millis() as u64),
             network_failure: self.network_failure.as_ref().map(NetworkFailure::get_code),
-            stalled_peers: &self.stalled_peers,
+            stalled_peers: self.stalled_peers,
             tip: verified.map(|verified| verified.tip),
             tip_timestamp: verified.map(|verified| verified.tip_timestamp),
             stable_tip: verified.map(|verified| verified.stable_tip),
             previous_tip: verified.and_then(|verified| verified.previous_tip),
             reorg: verified.and_then(|verified| verified.reorg),
-            state_recovery: &self.state_recovery,
-            save_error: &self.save_error,
+            state_recovery: self.state_recovery,
+            save_error: self.save_error,
             header_count: self.header_count,
             byte_count: self.byte_count,
             round_trip_count: self.round_trip_count,
@@ -284,11 +254,10 @@ impl Serialize for SyncReport {
             carrier: self.carrier,
             list_version: self.list_version,
             is_attested: self.is_attested,
-            excluded_peers: &self.excluded_peers,
-            peers: &self.peers,
-            sends: &self.sends,
-        };
-        json.serialize(serializer)
+            excluded_peers: self.excluded_peers,
+            peers: self.peers,
+            sends: self.sends,
+        })
     }
 }
 

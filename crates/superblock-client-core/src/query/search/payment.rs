@@ -3,7 +3,7 @@
 use serde::{Serialize, Serializer};
 use superblock_chain::{BlockReference, Hash};
 
-use crate::state::BlockId;
+use crate::{serialize_fields, state::BlockId};
 
 /// A transaction that is proved to be in the verified chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,30 +63,18 @@ impl Payment {
     }
 }
 
-#[derive(Serialize)]
-struct ListedPaymentJson {
-    id: Hash,
-    status: PaymentStatus,
-    block: Option<BlockReference>,
-    block_timestamp: Option<u64>,
-    confirmation_count: Option<u64>,
-    asked_peer_count: usize,
-    answered_peer_count: usize,
-}
-
 impl Serialize for Payment {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { id, status, confirmation, asked_peer_count, answered_peer_count } = *self;
-        let json = ListedPaymentJson {
-            id,
-            status,
+        serialize_fields!(serializer, {
+            id: id,
+            status: status,
             block: confirmation.map(|found| found.block),
             block_timestamp: confirmation.map(|found| found.block_timestamp),
             confirmation_count: confirmation.map(|found| found.confirmation_count),
-            asked_peer_count,
-            answered_peer_count,
-        };
-        json.serialize(serializer)
+            asked_peer_count: asked_peer_count,
+            answered_peer_count: answered_peer_count,
+        })
     }
 }
 
