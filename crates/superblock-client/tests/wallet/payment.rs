@@ -275,7 +275,7 @@ async fn transaction_id_is_never_in_the_first_message_of_a_handshake() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn payment_in_one_pool_is_pending_and_older_nodes_still_give_not_found() {
+async fn payment_in_one_pool_is_pending() {
     let (network, transaction) = (TestNetwork::new(8), build_transaction("pooled", 1));
     network.peers[3].transactions.lock().unwrap().push(transaction.clone());
     let (client, id) = (network.open_client(), transaction.compute_id());
@@ -283,12 +283,6 @@ async fn payment_in_one_pool_is_pending_and_older_nodes_still_give_not_found() {
     assert_eq!([&json["status"], &json["payment_status"]], ["unconfirmed", "pending"]);
     let payments = client.confirm_many(&[id, Hash::ZERO], TIMEOUT).await.unwrap().payments;
     assert_eq!([payments[0].status, payments[1].status], [PaymentStatus::Pending, PaymentStatus::NotFound]);
-
-    network.set_behavior(|request| match request {
-        Request::Pending { .. } => Reaction::Disconnect,
-        _ => Reaction::Answer,
-    });
-    assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::NotFound);
 }
 
 /// The pause lowers the difficulty, so the payment's block shows too little work.

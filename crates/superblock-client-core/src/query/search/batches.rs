@@ -8,6 +8,7 @@ use std::{
     mem,
 };
 
+use superblock_chain::Hash;
 use superblock_wire::{Claim, Request, message::MAXIMUM_PENDING_IDS};
 
 use super::proofs::{Item, Proofs};
@@ -36,6 +37,8 @@ struct SearchPeer {
     next_round: NextRound,
     /// Whether it has a batch and is not late, so that no other peer needs to get those items.
     is_timely: bool,
+    /// The ids that it has been asked to look for in its pool.
+    pool_ids: BTreeSet<Hash>,
 }
 
 /// The assignment of the unproven items to the peers of one search.
@@ -60,6 +63,7 @@ impl Batches {
             batch: BTreeSet::new(),
             next_round: NextRound::Batch,
             is_timely: false,
+            pool_ids: BTreeSet::new(),
         }));
         self.needs_assignment = true;
     }
@@ -101,6 +105,15 @@ impl Batches {
         let mut requests = Vec::new();
         if peer.next_round == NextRound::Locations {
             (requests, peer.next_round) = (proofs.build_inclusions(&peer.batch), NextRound::Openings);
+            // A payment that one peer has denied is probably not mined, so the question about the pool needs no round of its own.
+            let is_denied = |id: &Hash| {
+                peer.batch.contains(&Item::Payment(*id)) && proofs.has_denial(&Item::Payment(*id))
+            };
+            let ids = Vec::from_iter(
+                proofs.list_unseen_ids().into_iter().filter(is_denied).take(MAXIMUM_PENDING_IDS),
+            );
+            peer.pool_ids.extend(&ids);
+            requests.extend((!ids.is_empty()).then_some(Request::Pending { ids }));
         }
         if requests.is_empty() && peer.next_round == NextRound::Openings {
             requests = proofs.build_openings(peer.endpoint.peer, claim, &peer.batch);
@@ -113,7 +126,8 @@ impl Batches {
         if proofs.unproven.iter().all(|item| self.list_asked_positions(item).contains(&position)) {
             self.peers[position].next_round = NextRound::None;
             self.supporter_count += usize::from(proofs.is_verified_tip(claim));
-            let ids = proofs.list_unseen_ids();
+            let mut ids = proofs.list_unseen_ids();
+            ids.retain(|id| !self.peers[position].pool_ids.contains(id));
             requests
                 .extend(ids.chunks(MAXIMUM_PENDING_IDS).map(|ids| Request::Pending { ids: ids.to_vec() }));
         }
