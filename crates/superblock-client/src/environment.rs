@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -43,6 +43,9 @@ pub type Dialer = Arc<dyn Fn(&PeerAddress) -> BoxFuture<'static, io::Result<Box<
 
 /// Returns a new [`DatagramSocket`] for each sync.
 pub type DatagramSocketFactory = Arc<dyn Fn() -> Box<dyn DatagramSocket> + Send + Sync>;
+
+/// Returns the local address from which the device reaches an address, or `None` if it has no route.
+pub type RouteLookup = Arc<dyn Fn(SocketAddr) -> Option<IpAddr> + Send + Sync>;
 
 /// A source of time.
 pub trait Clock: Send + Sync {
@@ -91,6 +94,8 @@ pub struct Environment {
     pub dialer: Option<Dialer>,
     /// Replaces UDP. Without it, no datagram is sent while `socks5_proxy` or `dialer` is set.
     pub datagram_socket: Option<DatagramSocketFactory>,
+    /// Replaces the queries of the routing table. A stale result lets the device's own outage count against a peer.
+    pub route_lookup: Option<RouteLookup>,
 }
 
 impl Environment {
@@ -102,6 +107,7 @@ impl Environment {
             socks5_proxy: None,
             dialer: None,
             datagram_socket: None,
+            route_lookup: None,
         }
     }
 

@@ -31,7 +31,7 @@ pub use client::{
     Client, ClientOptions, Follower, ProgressListener, SendOptions, Watchlist, compute_transaction_id,
 };
 pub use datagram_socket::DatagramSocket;
-pub use environment::{Clock, DatagramSocketFactory, Dialer, Environment, Stream, SystemClock};
+pub use environment::{Clock, DatagramSocketFactory, Dialer, Environment, RouteLookup, Stream, SystemClock};
 pub use error::ClientError;
 pub use io::{NetworkFailure, dial_tcp};
 #[doc(hidden)]

@@ -102,11 +102,14 @@ impl Session {
             consensus: consensus.clone(),
             directory: Directory::new(peers, environment.is_direct().then(|| environment.resolver.clone())),
             role_counts: [0; 2],
+            routes: environment
+                .route_lookup
+                .clone()
+                .map_or_else(RouteMonitor::default, RouteMonitor::with_lookup),
             environment,
             datagram_socket: None,
             datagram_endpoints: BTreeSet::new(),
             connections: Vec::new(),
-            routes: RouteMonitor::default(),
             firewall: FirewallMonitor::default(),
             proxy: ProxyMonitor::default(),
             events: VecDeque::new(),

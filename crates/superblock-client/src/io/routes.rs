@@ -9,6 +9,8 @@ use std::{
 
 use superblock_net::dial::{find_source_address, has_route};
 
+use crate::RouteLookup;
+
 /// The least time between two checks of the routes of the open connections.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A multipath route has several source addresses, so one is gone only if this many probes all return others.
@@ -42,6 +44,14 @@ impl Default for RouteMonitor {
 }
 
 impl RouteMonitor {
+    pub(super) fn with_lookup(lookup: RouteLookup) -> Self {
+        let shared = lookup.clone();
+        Self {
+            find_source_address: Box::new(move |address| shared(address)),
+            ..Self::new(move |address| lookup(address).is_some())
+        }
+    }
+
     pub(super) fn new(has_route: impl Fn(SocketAddr) -> bool + Send + Sync + 'static) -> Self {
         Self {
             has_route: Arc::new(has_route),

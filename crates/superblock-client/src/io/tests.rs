@@ -56,14 +56,14 @@ async fn read_inputs(session: &mut Session) -> Vec<Input<'static>> {
 #[tokio::test]
 async fn a_lost_route_is_a_local_failure_of_a_pending_connect_and_of_a_datagram() {
     for had_route in [true, false] {
+        let is_online = Arc::new(AtomicBool::new(had_route));
+        let shared = is_online.clone();
         let environment = Environment {
             datagram_socket: Some(Arc::new(|| Box::new(UnroutedSocket))),
+            route_lookup: Some(Arc::new(move |_| shared.load(Relaxed).then_some([10, 0, 0, 1].into()))),
             ..Environment::default()
         };
-        let (mut session, is_online) =
-            (create_session(([192, 0, 2, 7], 1).into(), environment), Arc::new(AtomicBool::new(had_route)));
-        let shared = is_online.clone();
-        session.routes = RouteMonitor::new(move |_| shared.load(Relaxed));
+        let mut session = create_session(([192, 0, 2, 7], 1).into(), environment);
         session.perform_action(Action::Connect { connection: CONNECTION });
         assert_eq!(read_inputs(&mut session).await, []);
         is_online.store(false, Relaxed);

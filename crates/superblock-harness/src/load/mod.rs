@@ -11,6 +11,7 @@ mod outages;
 mod payments;
 mod peers;
 mod replies;
+mod routes;
 mod scheduler;
 mod sockets;
 mod stored_chains;
@@ -48,6 +49,7 @@ use self::{
     observer::{Observer, compute_id},
     payments::Confirmations,
     peers::AddressBook,
+    routes::create_cached_route_lookup,
     scheduler::{Arrivals, Command, Scheduler},
     stored_chains::StoredChains,
     threads::ClientThread,
@@ -179,7 +181,10 @@ fn build_group_contexts(
         Ok(GroupContext {
             load: load.clone(),
             settings: group.clone(),
-            environment: Environment::with_clock_offset(group.clock_offset_seconds),
+            environment: Environment {
+                route_lookup: Some(create_cached_route_lookup()),
+                ..Environment::with_clock_offset(group.clock_offset_seconds)
+            },
             stored_chains,
             confirmations: Confirmations::new(chain.as_ref(), group, random)?,
             adopted_chains: adopted_chains[index].clone(),
