@@ -22,4 +22,4 @@ pub(crate) use relay::{relay_transactions, request_block_data};
 pub(crate) use responder::Responder;
 pub use responder::respond_from_chain;
 pub use submit::{SubmitChainError, submit_chain};
-pub(crate) use survey::{poll_peer, run_surveys};
+pub(crate) use survey::{observe_peer, poll_peer, run_surveys};

@@ -21,12 +21,12 @@ use super::{
     LocalFeeds, Peer, PeerError,
     address_book::{AddressBook, select_largest_group},
     link::{Link, resolve_targets},
+    observe_peer,
     own_key_seeds::{LOCAL_SEED_DIAL_INTERVAL, OwnKeySeeds},
     protocol::{Announcement, GossipAddress, Hello, MAXIMUM_ADDRESS_COUNT, Message, SyncStatus},
     relay::TransactionRelay,
     remembered_peers::RememberedPeers,
     selection::PeerSelector,
-    survey::observe_peer,
 };
 use crate::{
     NodeConfig, PeerConfig,

@@ -35,7 +35,7 @@ fn record_response(handle: &NodeHandle, key: PublicKey, request_time: Instant, r
 }
 
 /// Passes the time and the announcements of `peer` to the readiness, if it is outbound.
-pub(super) async fn observe_peer(handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
+pub(crate) async fn observe_peer(handle: &NodeHandle, peer: &Peer) -> Result<Infallible, PeerError> {
     let Some(key) = peer.get_key() else { return std::future::pending().await };
     let sample_clock = async {
         loop {

@@ -1,8 +1,9 @@
 //! Ends readiness by itself when the tasks that decide it do not run.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::RwLock;
+use tokio::time::Instant;
 
 /// A claim is ready only for this long after the last decision.
 pub const READINESS_LEASE: Duration = Duration::from_secs(3);

@@ -10,6 +10,7 @@ mod known_peers;
 mod known_tips;
 mod lease;
 mod monitor;
+mod polls;
 mod problems;
 mod progress;
 mod seed_reports;

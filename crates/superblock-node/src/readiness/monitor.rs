@@ -1,7 +1,6 @@
 //! Observes the running node, reports its problems and publishes its readiness.
 
 use std::{
-    collections::HashSet,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -9,7 +8,6 @@ use std::{
 use superblock_wire::{PeerAddress, PublicKey};
 use tokio::{
     sync::{mpsc, watch},
-    task::JoinSet,
     time::{Instant, sleep_until},
 };
 
@@ -18,15 +16,16 @@ use super::{
     audits::ClaimAudits,
     clock_checks::{ClockChecks, MAXIMUM_TIP_LEAD},
     decision::{Observation, PeerKind, PeerObservation, ReadinessDecision, ReadinessRules},
+    polls::PeerPolls,
     seed_reports::{MAXIMUM_LAG, SeedClaim, Votes},
     timer::Timer,
 };
 use crate::{
-    NodeConfig, NodeHandle, PeerConfig, Snapshot,
+    NodeConfig, NodeHandle, Snapshot,
     chain_service::contains_block,
     claim_audit::LocalTip,
     peer::{
-        Peer, poll_peer,
+        Peer,
         protocol::{Announcement, SyncStatus},
     },
     sync::SyncContext,
@@ -61,16 +60,9 @@ pub(crate) struct ReadinessMonitor {
     snapshots: watch::Receiver<()>,
     /// That of the last decision.
     timer: Timer,
-    /// The peers of the list, and their keys.
-    listed_peers: (Arc<Vec<PeerAddress>>, HashSet<PublicKey>),
     rules: ReadinessRules,
     own_key: PublicKey,
-    config: PeerConfig,
-    remembered_peers: Vec<PeerAddress>,
-    seeds: watch::Receiver<Vec<PeerAddress>>,
-    /// The running round of polls.
-    polls: JoinSet<(PeerAddress, Option<Announcement>)>,
-    finished_polls: Vec<(PeerAddress, Option<Announcement>)>,
+    polls: PeerPolls,
     decision: ReadinessDecision,
     audits: ClaimAudits,
     clock_checks: ClockChecks,
@@ -88,7 +80,6 @@ impl ReadinessMonitor {
             first_event: None,
             snapshots: context.chain.handle.subscribe_snapshots(),
             timer: Timer::new(Instant::now()),
-            listed_peers: Default::default(),
             rules: ReadinessRules {
                 minimum_work: config.network.minimum_work,
                 seed_count: 0,
@@ -97,11 +88,7 @@ impl ReadinessMonitor {
                 is_miner: config.miner.is_some(),
             },
             own_key: config.key_pair.public_key(),
-            config: config.peers,
-            remembered_peers: Vec::new(),
-            seeds: context.chain.handle.subscribe_seeds(),
-            polls: JoinSet::new(),
-            finished_polls: Vec::new(),
+            polls: PeerPolls::new(context.chain.handle.clone(), config),
             decision: ReadinessDecision::default(),
             audits: ClaimAudits::new(context.clone(), config.peers.source_ip),
             clock_checks: ClockChecks::new(context.clone()),
@@ -111,7 +98,7 @@ impl ReadinessMonitor {
 
     /// Sets the outbound peers of the node's earlier runs, before the first decision.
     pub fn set_remembered_peers(&mut self, peers: &[PeerAddress]) {
-        self.remembered_peers = peers.to_vec();
+        self.polls.remembered_peers = peers.to_vec();
     }
 
     /// Returns whether the node has been ready since its start.
@@ -139,7 +126,7 @@ impl ReadinessMonitor {
             () = self.context.chain.handle.progress().decision_requests.notified() => {}
             Ok(()) = self.snapshots.changed() => {}
             () = receive_event => {}
-            Some(Ok(result)) = self.polls.join_next() => self.finished_polls.push(result),
+            () = self.polls.wait_for_result() => {}
             () = sleep_until(next_deadline.unwrap_or(decision_time)), if next_deadline.is_some() => {}
         }
     }
@@ -152,7 +139,9 @@ impl ReadinessMonitor {
         let (snapshot, now) = (handle.load_snapshot(), Instant::now());
         self.timer = Timer::new(now);
         self.record_events(&snapshot, now);
-        self.update_known_peers();
+        if let Some(groups) = self.polls.take_changed_peers() {
+            self.decision.known_peers.replace_peers(groups, self.own_key, self.rules.is_miner);
+        }
         self.record_polls(&snapshot, now);
         let observed_peers = Vec::from_iter(peers.iter().map(|peer| {
             self.observe_peer(peer.get_key(), &peer.announcement.borrow(), self.context.is_deferred(peer))
@@ -168,7 +157,7 @@ impl ReadinessMonitor {
 
         self.rules.seed_count = handle.lock_seed_reports().count_seeds();
         let mut stage = self.decision.find_stage(&self.rules, &state, &mut self.timer);
-        self.update_audits(&snapshot, peers, &state, stage.is_none(), now);
+        self.update_audits(&snapshot, peers, &state, stage.is_none());
         handle.lock_known_tips().record_contact(stage.is_none(), state.is_dialing, now);
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
         if state.has_fault {
@@ -177,7 +166,10 @@ impl ReadinessMonitor {
         }
         let mining_tip =
             self.decision.permits_mining(&self.rules, &state, &mut self.timer).then(|| snapshot.tip());
-        self.start_polls(&state);
+        if self.polls.is_round_finished() {
+            self.polls
+                .start_round(self.decision.known_peers.begin_round(state.is_tip_recent, &mut self.timer));
+        }
         chain.unready_mining_tip.send_if_modified(|old| std::mem::replace(old, mining_tip) != mining_tip);
         if let Some(stage) = stage {
             problems.report_problem(stage.get_problem(), stage);
@@ -193,30 +185,15 @@ impl ReadinessMonitor {
         (snapshot, status)
     }
 
-    fn update_known_peers(&mut self) {
-        let listed_peers = self.context.chain.handle.peer_list().get_peers();
-        if Arc::ptr_eq(&listed_peers, &self.listed_peers.0) && matches!(self.seeds.has_changed(), Ok(false)) {
-            return;
-        }
-        self.listed_peers = (listed_peers.clone(), listed_peers.iter().map(|peer| peer.key).collect());
-        let seeds = self.seeds.borrow_and_update().clone();
-        let seed_keys = HashSet::<_>::from_iter(seeds.iter().map(|seed| seed.key));
-        let is_dialed =
-            |peer: &&PeerAddress| self.config.is_discovery_enabled || seed_keys.contains(&peer.key);
-        // Without discovery the seeds are the voters, also at their remembered sockets.
-        let listed_peers = if self.config.is_discovery_enabled { &listed_peers[..] } else { &[] };
-        let groups = [listed_peers, &seeds, &self.remembered_peers]
-            .map(|group| Vec::from_iter(group.iter().filter(is_dialed).cloned()));
-        self.decision.known_peers.replace_peers(groups, self.own_key, self.rules.is_miner);
-    }
-
     /// Records the finished polls, and connects to the peers that may have stable blocks which `snapshot` lacks.
     fn record_polls(&mut self, snapshot: &Snapshot, now: Instant) {
-        let (tip, is_round_finished) =
-            (LocalTip::from(snapshot.prover()), self.polls.is_empty() && !self.finished_polls.is_empty());
+        let (tip, results) = (LocalTip::from(snapshot.prover()), self.polls.take_results());
+        if !results.is_empty() && self.polls.is_round_finished() {
+            self.decision.known_peers.finish_round(now);
+        }
         let least_work =
             if self.is_tip_recent(snapshot) { tip.get_leading_work() } else { tip.block.work + 1 };
-        for (address, announcement) in std::mem::take(&mut self.finished_polls) {
+        for (address, announcement) in results {
             let Some(announcement) = announcement else { continue };
             if announcement.tip.work >= least_work {
                 self.context.chain.handle.request_dial(&address);
@@ -225,22 +202,6 @@ impl ReadinessMonitor {
             }
             let peer = self.observe_peer(Some(address.key), &announcement, false);
             self.decision.known_peers.record_answer(address.key, peer, tip.block.work);
-        }
-        if is_round_finished {
-            self.decision.known_peers.finish_round(now);
-        }
-    }
-
-    fn start_polls(&mut self, state: &Observation) {
-        if !self.polls.is_empty() {
-            return;
-        }
-        for address in self.decision.known_peers.begin_round(state.is_tip_recent, &mut self.timer) {
-            let (handle, source_ip) = (self.context.chain.handle.clone(), self.config.source_ip);
-            self.polls.spawn(async move {
-                let announcement = poll_peer(&handle, &address, source_ip).await;
-                (address, announcement)
-            });
         }
     }
 
@@ -273,9 +234,8 @@ impl ReadinessMonitor {
         peers: &[Arc<Peer>],
         state: &Observation,
         is_ready: bool,
-        now: Instant,
     ) {
-        if !is_ready && self.decision.heavier_chains.list_proven_chains(now).next().is_some() {
+        if !is_ready && self.decision.heavier_chains.list_proven_chains(self.timer.now).next().is_some() {
             return self.audits.cancel_audits();
         }
         let claimants = (peers.iter().zip(&state.peers))
@@ -317,13 +277,7 @@ impl ReadinessMonitor {
         announcement: &Announcement,
         is_deferred: bool,
     ) -> PeerObservation {
-        let handle = &self.context.chain.handle;
-        let kind = match key {
-            None => PeerKind::Inbound,
-            Some(key) if handle.lock_seed_reports().is_seed(&key) => PeerKind::Seed,
-            Some(key) if self.listed_peers.1.contains(&key) => PeerKind::Listed,
-            Some(_) => PeerKind::Discovered,
-        };
+        let (handle, kind) = (&self.context.chain.handle, self.polls.classify_peer(key));
         let listed_key = key.filter(|_| kind >= PeerKind::Listed);
         listed_key.inspect(|key| record_announcement(handle, *key, announcement));
         PeerObservation {
@@ -358,3 +312,6 @@ impl ReadinessMonitor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,17 +2,17 @@
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Instant, SystemTime},
+    time::SystemTime,
 };
 
-use tokio::time::{self, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::{Problem, READINESS_LEASE, progress::TICK};
 use crate::{chain_service::ChainService, clock::compute_aligned_deadline};
 
 pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
     let (problems, progress) = (chain.handle.problems(), chain.handle.progress());
-    let (mut changes, mut tick_time) = (problems.subscribe(), time::Instant::now());
+    let (mut changes, mut tick_time) = (problems.subscribe(), Instant::now());
     loop {
         let mut renewal_times = None;
         tokio::select! {
@@ -30,7 +30,7 @@ pub(crate) async fn run_watchdog(chain: Arc<ChainService>) {
                 // The problem lasts until the next tick, while the node reads what its peers have announced.
                 let expiry = (progress.lease.is_expired())
                     .then(|| format!("readiness was not confirmed for {} s", READINESS_LEASE.as_secs()));
-                tick_time = if expiry.is_some() { time::Instant::now() + TICK } else { compute_aligned_deadline(TICK) };
+                tick_time = if expiry.is_some() { Instant::now() + TICK } else { compute_aligned_deadline(TICK) };
                 renewal_times = (is_deciding && expiry.is_some()).then(|| (Instant::now(), SystemTime::now()));
                 problems.update_problem(Problem::ChainStalled, stalls.into_iter().flatten().next().or(expiry));
             }

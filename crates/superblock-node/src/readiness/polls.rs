@@ -1,0 +1,97 @@
+//! Polls the peers that the node knows, for [`super::known_peers`].
+
+use std::{collections::HashSet, sync::Arc};
+
+use superblock_wire::{PeerAddress, PublicKey};
+use tokio::{sync::watch, task::JoinSet};
+
+use super::decision::PeerKind;
+use crate::{
+    NodeConfig, NodeHandle, PeerConfig,
+    peer::{poll_peer, protocol::Announcement},
+};
+
+type PollResult = (PeerAddress, Option<Announcement>);
+
+pub(super) struct PeerPolls {
+    handle: NodeHandle,
+    config: PeerConfig,
+    listed_peers: Arc<Vec<PeerAddress>>,
+    listed_keys: HashSet<PublicKey>,
+    seeds: watch::Receiver<Vec<PeerAddress>>,
+    pub remembered_peers: Vec<PeerAddress>,
+    /// The running round.
+    tasks: JoinSet<PollResult>,
+    results: Vec<PollResult>,
+}
+
+impl PeerPolls {
+    pub fn new(handle: NodeHandle, config: &NodeConfig) -> Self {
+        Self {
+            config: config.peers,
+            listed_peers: Arc::default(),
+            listed_keys: HashSet::new(),
+            seeds: handle.subscribe_seeds(),
+            remembered_peers: Vec::new(),
+            tasks: JoinSet::new(),
+            results: Vec::new(),
+            handle,
+        }
+    }
+
+    /// Returns the listed peers, the seeds and the remembered peers, if the first two have changed since the last call.
+    pub fn take_changed_peers(&mut self) -> Option<[Vec<PeerAddress>; 3]> {
+        let listed_peers = self.handle.peer_list().get_peers();
+        if Arc::ptr_eq(&listed_peers, &self.listed_peers) && matches!(self.seeds.has_changed(), Ok(false)) {
+            return None;
+        }
+        self.listed_keys = listed_peers.iter().map(|peer| peer.key).collect();
+        self.listed_peers = listed_peers;
+        let (seeds, mut remembered_peers) =
+            (self.seeds.borrow_and_update().clone(), self.remembered_peers.clone());
+        if self.config.is_discovery_enabled {
+            return Some([self.listed_peers.to_vec(), seeds, remembered_peers]);
+        }
+        // Without discovery the node dials only its seeds, also at their remembered sockets.
+        remembered_peers.retain(|peer| seeds.iter().any(|seed| seed.key == peer.key));
+        Some([Vec::new(), seeds, remembered_peers])
+    }
+
+    /// `key` is `None` for an inbound peer.
+    pub fn classify_peer(&self, key: Option<PublicKey>) -> PeerKind {
+        match key {
+            None => PeerKind::Inbound,
+            Some(key) if self.handle.lock_seed_reports().is_seed(&key) => PeerKind::Seed,
+            Some(key) if self.listed_keys.contains(&key) => PeerKind::Listed,
+            Some(_) => PeerKind::Discovered,
+        }
+    }
+
+    /// Returns when a poll has ended. Dropping the future loses nothing.
+    pub async fn wait_for_result(&mut self) {
+        match self.tasks.join_next().await {
+            Some(result) => self
+                .results
+                .push(result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))),
+            None => std::future::pending().await,
+        }
+    }
+
+    pub fn take_results(&mut self) -> Vec<PollResult> {
+        std::mem::take(&mut self.results)
+    }
+
+    pub fn is_round_finished(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
+    pub fn start_round(&mut self, addresses: Vec<PeerAddress>) {
+        for address in addresses {
+            let (handle, source_ip) = (self.handle.clone(), self.config.source_ip);
+            self.tasks.spawn(async move {
+                let announcement = poll_peer(&handle, &address, source_ip).await;
+                (address, announcement)
+            });
+        }
+    }
+}
