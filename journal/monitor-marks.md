@@ -51,6 +51,28 @@ A model that wrote none of this code ran 24 peers and 3 monitors as processes, w
 A restarted node was unready for only 50 to 220 ms, which the probes can miss, and a hostile peer need not. So a complaint about an unready claim starts at 10 s.
 That gives a peer that is unready only to wallets a second turn, which it could already obtain by showing one such claim to a probe.
 
+## Overload
+
+Twelve mining peers and three monitors ran as processes, with 100 to 600 syncs a second for 45 to 100 s. The starved nodes had niceness 19 or 15 on a core with 1 to 4 busy loops.
+Each row is one run, before the changes below. No run gave a failed audit or a *faulty* mark.
+
+| starved | marks of 10 s for each monitor | marks of 10 minutes | monitors unready |
+|---|---|---|---|
+| all peers, 1 loop | 0 | 0 | never |
+| all peers, 3 loops, 200 syncs/s | 7 | 0 | never |
+| all peers, 3 loops, 600 syncs/s, of which 70% refused | 10 to 15 | 0 | never |
+| all peers, 4 loops | 21 or fewer | 0 | one of them, twice |
+| peers and monitors, 2 loops | 0 to 4 | 0 | never |
+| only the monitors, 2 loops | 0 | 0 | never |
+| 4 peers, 4 loops | 4 | 4 | never |
+
+The last row is intended: those peers were silent for seconds again and again, and the others had the capacity. A reading of the rules found three gaps that the runs did not reach. Each has a test on the virtual clock.
+
+- **Peers that fail in turn.** Failed time adds up over 10 minutes, but an overload was recognized only if most peers failed within 2 s. So every key could earn 10 minutes, and wallets would leave out two fifths of an overloaded network.
+  Now it suffices that most peers have missed a probe within a minute. A hostile minority cannot cause that alone.
+- **A reorg during the audit.** The audit counted although the monitor had a heavier tip by then.
+- **An orphaned tip** never arrives, so its *faulty* mark was never revoked. It is now, once the monitor overtakes the tip. The *down* mark of 10 minutes stays, because a staller could choose a small lead to shorten it.
+
 ## Measurements
 
 Seconds from the first offence of 7 of 24 peers until all 7 are marked for good. The first column is the worst of 8 seeds on a virtual clock with 100 ms round trips

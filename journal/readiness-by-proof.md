@@ -83,6 +83,13 @@ Without a list, two ready strangers suffice after 60 s, and dead visitors can ho
 
 The same file ends the deadlock of names that resolve only for ready nodes (N43), as long as the addresses stay.
 
+## Events instead of ticks
+
+The decision ran every 25 ms while a node was unready, and scanned every seed several times: a quarter of the profile with 1,000 listed nodes. It now runs on a change of its inputs, and at the
+earliest deadline that the last decision compared with the time, which `Timer` records. So no second list of deadlines can disagree with the rules. A step of the wall clock has no event, and the lease needs a renewal,
+so one tick a second remains. An idle node with two seeds decides at most 115 times in 100 s of paused time, instead of 400. The seeds' reports are limited to the latest 256, and reached known tips are dropped.
+The price: a pause of 2 s, instead of 2.75 s, can end the lease.
+
 ## The miner's clock and rate
 
 **A step of all clocks (N41).** No seed disputes it, so the miner filled 9 hours, and after the correction every tip was in the future. Setting those blocks aside was rejected:

@@ -36,6 +36,10 @@ const MAXIMUM_DIAL_BACKOFF: Duration = Duration::from_secs(60);
 /// The unserved claims that make a key faulty, and the period in which they must fall.
 const FAULTY_CLAIM_COUNT: usize = 3;
 const FAULTY_PERIOD: Duration = Duration::from_secs(3600);
+/// A tip that the monitor's chain overtakes within this time may have been an honest miner's, and orphaned.
+const ORPHANING_PERIOD: Duration = Duration::from_secs(600);
+/// The network is overloaded if most peers have left a probe unanswered within this time, even if never at once.
+const OVERLOAD_PERIOD: Duration = Duration::from_secs(60);
 /// How long a peer may lack a new block after it has claimed the monitor's tip.
 const LAG_TOLERANCE: Duration = Duration::from_secs(3);
 /// The monitor hears a peer for this long after any signed claim.
@@ -123,6 +127,8 @@ struct PeerState {
     answer_times: [Duration; 2],
     /// The last probe without an answer.
     silence_time: Duration,
+    /// The last of those that began while the monitor judged.
+    judged_silence_time: Duration,
     /// The last direct probe that failed.
     direct_failure_time: Duration,
     /// The last failure that any probe has shown, even that of a single relay.
@@ -146,8 +152,8 @@ struct PeerState {
     next_dial_time: Duration,
     dial_backoff: Duration,
     audited_claim: Option<HeavierClaim>,
-    /// The tips that have failed an audit too, with the times of those results.
-    unserved_tips: Vec<(NamedBlock, Duration)>,
+    /// The claims that have failed an audit too, with the times of those results.
+    unserved_tips: Vec<(HeavierClaim, Duration)>,
 }
 
 impl PeerState {
@@ -226,14 +232,20 @@ impl PeerState {
     }
 
     /// Settles the claims that `chain` has reached.
-    fn remove_served_claims(&mut self, chain: &RecentChain) {
+    fn remove_served_claims(&mut self, chain: &RecentChain, now: Duration) {
         if self.heavier_claims.iter().any(|claim| chain.contains_block(&claim.tip)) {
             (self.ahead_since, self.next_dial_time, self.dial_backoff) = Default::default();
         }
         self.heavier_claims.retain(|claim| claim.work > chain.get_work());
-        let had_unserved_tips = !self.unserved_tips.is_empty();
-        self.unserved_tips.retain(|(tip, _)| !chain.contains_block(tip));
-        if had_unserved_tips && self.unserved_tips.is_empty() {
+        let tip_count = self.unserved_tips.len();
+        self.unserved_tips.retain(|(claim, _)| !chain.contains_block(&claim.tip));
+        if tip_count > 0 && self.unserved_tips.is_empty() {
+            self.history.shorten_down_mark();
+        }
+        // The *down* mark stays, because a staller can choose a small lead.
+        self.unserved_tips
+            .retain(|(claim, time)| claim.work > chain.get_work() || now >= *time + ORPHANING_PERIOD);
+        if self.unserved_tips.len() < tip_count.min(FAULTY_CLAIM_COUNT) {
             self.history.revoke_faulty_mark();
         }
     }
@@ -306,7 +318,7 @@ impl Judge {
     pub fn update_chain(&mut self, prover: &Prover, now: Duration) {
         let has_jumped = self.chain.update_tip(prover, now);
         for peer in self.peers.values_mut() {
-            peer.remove_served_claims(&self.chain);
+            peer.remove_served_claims(&self.chain, now);
             // The claimed tips may be among the skipped blocks.
             peer.ahead_since = peer.ahead_since.filter(|_| !has_jumped);
         }
@@ -360,7 +372,8 @@ impl Judge {
         );
         // Unless most peers answer on this carrier, the monitor's own link may be the cause of a silence.
         let control_duration = carrier.get_interval() * 5 / 4;
-        let is_counted = self.has_judged_since(start_time, now)
+        let is_judged = self.has_judged_since(start_time, now);
+        let is_counted = is_judged
             && (answer.is_some()
                 || self.has_majority(|peer| now < peer.answer_times[carrier as usize] + control_duration));
         let Some(peer) = self.peers.get_mut(key).filter(|peer| peer.listing_time.is_some()) else {
@@ -369,6 +382,9 @@ impl Judge {
         let (cause, duration) = match claim {
             None => {
                 peer.silence_time = now;
+                if is_judged {
+                    peer.judged_silence_time = now;
+                }
                 (
                     Some(if carrier == Carrier::Udp { Cause::SilentUdp } else { Cause::SilentTcp }),
                     carrier.get_timeout(),
@@ -501,17 +517,17 @@ impl Judge {
 
     /// Records the result of an [`Action::Audit`].
     ///
-    /// A failed audit counts only if the peer has answered every probe since its claim, and most peers pass theirs.
-    /// So neither a crash, an overload nor a lagging monitor makes a key faulty.
+    /// A failed audit counts only if the peer has answered every probe since its claim, most peers pass theirs, and the
+    /// monitor still lacks that work. So neither a crash, an overload, a reorg nor a lagging monitor makes a key faulty.
     pub fn record_audit(&mut self, key: &PublicKey, has_passed: bool, now: Duration) {
         let Some(claim) = self.peers.get_mut(key).and_then(|peer| peer.audited_claim.take()) else { return };
         let is_counted = self.has_judged_since(claim.earliest_time, now)
             && self.severity != Severity::Widespread
-            && !self.chain.contains_block(&claim.tip);
+            && claim.work > self.chain.get_work();
         let peer = self.peers.get_mut(key).expect("the peer had the audited claim");
         if !has_passed && is_counted && peer.silence_time < claim.earliest_time {
             peer.unserved_tips.retain(|(_, time)| now < *time + FAULTY_PERIOD);
-            peer.unserved_tips.push((claim.tip, now));
+            peer.unserved_tips.push((claim, now));
             // With a first mark of 10 s, stallers that take turns would each get a second turn.
             peer.history.mark_down(Cause::UnservedClaim, Severity::Concealed, now);
             if peer.unserved_tips.len() >= FAULTY_CLAIM_COUNT {
@@ -531,6 +547,7 @@ impl Judge {
         let interval = (previous_time.max(self.judging_since.unwrap_or(now)), now);
         self.judged_duration = DETECTION_PERIOD.min(self.judged_duration + (now - interval.0));
         if self.has_majority(|peer| peer.is_failing(now) || now < peer.direct_failure_time + FAILING_DURATION)
+            || self.has_majority(|peer| now < peer.judged_silence_time + OVERLOAD_PERIOD)
         {
             self.widespread_time = now;
         }

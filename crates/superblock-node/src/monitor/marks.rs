@@ -198,12 +198,16 @@ impl MarkHistory {
         self.faulty.record_offence(&FAULTY_RULES, Cause::UnservedClaim, Severity::Ordinary, now);
     }
 
-    /// Removes a *faulty* mark whose failed audits have turned out to be wrong, and makes their *down* mark a first one.
-    pub fn revoke_faulty_mark(&mut self) {
+    /// Makes the *down* mark of failed audits a first one, because their tips have arrived.
+    pub fn shorten_down_mark(&mut self) {
         if let Some(mark) = self.down.mark.as_mut().filter(|mark| mark.cause == Cause::UnservedClaim) {
             mark.until = mark.until.saturating_sub(mark.duration) + FIRST_DOWN_DURATION;
             (mark.duration, self.down.count) = (FIRST_DOWN_DURATION, self.down.count.min(1));
         }
+    }
+
+    /// Removes a *faulty* mark whose failed audits have turned out to be wrong.
+    pub fn revoke_faulty_mark(&mut self) {
         self.faulty.count = self.faulty.count.saturating_sub(self.faulty.mark.take().is_some().into());
     }
 

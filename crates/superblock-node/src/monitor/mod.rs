@@ -18,8 +18,9 @@
 //! | *down* | 3 s of failed probes within 10 minutes, an unserved claim, or a complaint | 10 s, then 10 minutes, then doubling to 6 hours |
 //! | *faulty* | three unserved claims that each fail an audit, while the peer answers every probe | 1 hour, then doubling to 7 days |
 //!
-//! A complaint about a ready or heavier claim that no probe confirms, and such a failed audit, start at 10 minutes. A mark that begins while most peers fail, or within 5 s of that, counts as no repeat. A *faulty*
-//! mark is revoked if the node obtains those tips later. Marks and repeat counts outlast a restart and a change of the list.
+//! A complaint about a ready or heavier claim that no probe confirms, and such a failed audit, start at 10 minutes. A mark counts
+//! as no repeat, and no audit counts, while most peers fail or have missed a probe in the last minute. A *faulty* mark is revoked if
+//! the node obtains those tips later, or overtakes them within 10 minutes. Marks and repeat counts outlast a restart and a change of the list.
 //!
 //! **Readiness.** The monitor judges only while its node is ready and it hears over half of the peers, in any signed claim.
 //! Its attestations are ready under the same conditions, once it has judged for 5 s.

@@ -641,3 +641,37 @@ fn claim_from_before_the_monitor_judged_marks_nobody() {
         .complain(claim_unready(&PROVERS[FIRST_HEIGHT], vec![KnownTip::UNHEARD]), Duration::from_secs(10));
     assert_eq!(simulation.get_mark(), None);
 }
+
+#[test]
+fn overload_in_which_the_peers_fail_in_turn_earns_no_long_mark() {
+    let mut simulation = Simulation::start(0);
+    // Each peer is silent for 5 s of each 30, so a sixth of them fail at any time.
+    let steps = simulation.run(150, PEER_COUNT, &|request| {
+        answer_honestly(request).filter(|_| request.elapsed.as_secs() / 5 % 6 != request.index as u64 % 6)
+    });
+    assert!(has_status(&steps, Status::Down));
+    assert!(!simulation.run(20, 0, &answer_honestly).pop().unwrap().contains(&Status::Down));
+}
+
+#[test]
+fn orphaned_tip_of_a_miner_that_failed_its_audits_leaves_it_down_and_not_faulty() {
+    let (mut simulation, tip) =
+        (Simulation::start(0), build_branch(&PROVERS[FIRST_HEIGHT], FIRST_HEIGHT as u64, 1, 9));
+    let steps = simulation.run(20, 1, &|request| claim_tip(&tip).filter(|_| request.path != Path::Audit));
+    assert!(has_status(&steps, Status::Faulty));
+    simulation.height += 2;
+    assert_eq!(simulation.run(1, 0, &answer_honestly).pop().unwrap()[0], Status::Down);
+    assert_eq!(simulation.get_remaining_seconds() / 60, 9);
+}
+
+#[test]
+fn audit_that_fails_after_a_reorg_adds_nothing() {
+    let (mut simulation, tip) =
+        (Simulation::start(0), build_branch(&PROVERS[FIRST_HEIGHT], FIRST_HEIGHT as u64, 1, 9));
+    simulation.run(2, 1, &|_| claim_tip(&tip));
+    let peer = simulation.judge.peers.get_mut(&get_key(0)).unwrap();
+    peer.audited_claim = Some(peer.heavier_claims[0]);
+    simulation.judge.update_chain(&PROVERS[FIRST_HEIGHT + 2], simulation.now);
+    simulation.judge.record_audit(&get_key(0), false, simulation.now);
+    assert_eq!(simulation.get_mark(), None);
+}

@@ -109,6 +109,8 @@ async fn fault_ends_the_readiness_at_once_and_a_hang_ends_it_within_the_lease() 
     }
     fixture.decision_task.abort();
     let _operation = fixture.handle.progress().peer_network.begin_operation();
-    assert!(fixture.wait_for_readiness(false).await <= crate::READINESS_LEASE.as_millis());
+    sleep(crate::READINESS_LEASE).await;
+    assert!(!fixture.handle.is_ready(&fixture.handle.load_snapshot()));
+    assert!(fixture.wait_for_readiness(false).await <= 1000);
     assert_eq!(fixture.handle.problems().get_reason(), Problem::ChainStalled);
 }
