@@ -252,7 +252,8 @@ async fn ready_node_is_unready_from_the_first_bytes_of_a_deep_fork_whose_blocks_
     node.wait_for_chain(&old_chain).await;
     let seeds = LinkedSeeds::start(&chain, 1, create_link(128), Duration::ZERO).await;
     node.node.handle().replace_seeds(vec![forked_seed.address().clone(), seeds.list_addresses()[0].clone()]);
-    wait_until("the node is unready", || !node.is_ready()).await;
+    // The node can be unready before its first request has reached the seed.
+    wait_until("the node is unready", || seeds.body_count.load(Relaxed) > 0 && !node.is_ready()).await;
     assert_eq!(seeds.body_count.load(Relaxed), 1, "the node was ready until the first block had arrived");
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
 }
