@@ -44,7 +44,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [final-check](final-check.md) | The final check | |
 | [final-check-0.4](final-check-0.4.md) | The final check of 0.4.0 | |
 | [fuzzing](fuzzing.md) | Fuzzing behind puzzles and checksums | |
-| [generator-limits](generator-limits.md) | The load generator's descriptors and CPU time | |
+| [generator-limits](generator-limits.md) | The load generator's descriptors and CPU time | partly: [wallet-cpu](wallet-cpu.md) |
 | [generator-speed](generator-speed.md) | Generating histories quickly | |
 | [header-and-proof-layout](header-and-proof-layout.md) | The header and the proof | |
 | [history-checker](history-checker.md) | Recording and checking a run | |

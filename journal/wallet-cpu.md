@@ -26,6 +26,7 @@ The host's speed varies: the same executable took 1.6 ms and 2.5 ms within five 
 | Search the stored proof from the expected height | walk 127 to 118 µs | kept |
 | Compare interlinks without building one | walk 118 to 111 µs | kept |
 | One thread for each core, which reads its own phones' socket; measured with the two above | 2,112 and 2,009 to 1,748 and 1,823 µs on six cores; 5% on two | kept |
+| Cache the routes in the generator | 28% of a profile of an overload | kept; see below |
 | Do not check stored pairs of headers again | walk 111 to 75–100 µs | Rejected: 2% of a sync, for a further assumption in the trusted code. |
 | One division in `compute_difficulty`, not three | none | The profile gave it 5%, so I blamed the divisions. It is 12 ns a call. |
 | `verify` and a table of small-order points, not `verify_strict` | 50 to 44 µs a signature, without the table's cost | Rejected: 3%, for our own version of a security check. |
@@ -38,9 +39,28 @@ The host's speed varies: the same executable took 1.6 ms and 2.5 ms within five 
 A batch checks a random sum of the equations. A signer can add a point of small order, so that its signature passes some batches and fails alone.
 A staller could then block a phone with a claim that every monitor discards as forged. Direct claims also arrive one by one.
 
-The profile of a sync is now flat. Hashes have 14%, the allocator 10%, signatures 9% to 21%, the difficulty 7% and the kernel 15%.
+All first profiles were on loopback, where a wallet never queries the routing table. With other addresses it opens a socket for each machine,
+and two for each connection in 100 ms. Two collapsing runs at 720 calls/s took 0.80 cores without the cache and 0.64 with it; their schedulers differed too.
+
+Together, and with the client's new scheduler, a sync at 2,500/s on six cores takes 1,358, 1,347 and 1,336 µs, against 1,793, 1,707 and 1,591 µs at 0602fdc7.
+That is still 2.4 times the roofline of a phone, and more for the generator, whose cache saves some signatures.
+
+The profile of a sync is flat. Hashes have 14%, the allocator 10%, signatures 9% to 21%, the difficulty 7% and the kernel 15%.
 No further cache was added. One of decoded segments would save about 15%, and the phones would no longer hash what they receive.
 
 ## Waiting phones
 
 A phone that holds a ticket sleeps, so a burst costs the generator memory, and the CPU time of its hellos.
+A stub answered each first hello with a wait.
+
+| change | KB for each phone |
+|---|---|
+| none | 64 |
+| Allocate one replica for each key: `Vec::push` reserves four | 16 less, by their size |
+| Box the state machine, because a future holds two copies of its argument; free the drawn addresses | 7 less, by their size |
+| both | 41 |
+
+Of the rest, 7 KB each are the verifier's peers and the session's directory, and 10 KB the empty root nodes of B-trees.
+
+125,000 phones arrived in 20 s on two cores, with a lag of 0.29 s at the 99th percentile. Each took 0.25 ms, with its four hellos.
+They then held 5.2 GB and took a quarter of a core, because a waiting wallet reads its clock every 4 s.
