@@ -71,7 +71,7 @@ The last row is intended: those peers were silent for seconds again and again, a
 - **Peers that fail in turn.** Failed time adds up over 10 minutes, but an overload was recognized only if most peers failed within 2 s. So every key could earn 10 minutes, and wallets would leave out two fifths of an overloaded network.
   Now it suffices that most peers have missed a probe within a minute. A hostile minority cannot cause that alone.
 - **A reorg during the audit.** The audit counted although the monitor had a heavier tip by then.
-- **An orphaned tip** never arrives, so its *faulty* mark was never revoked. It is now, once the monitor overtakes the tip. The *down* mark of 10 minutes stays, because a staller could choose a small lead to shorten it.
+- **An orphaned tip** never arrives, so its *faulty* mark was never revoked. It is now, once the monitor overtakes the tip and the peer follows. Without that second condition, the staller of `monitors-compromised` never became *faulty*, because a block every 2 s overtook its small lead. The *down* mark of 10 minutes stays, because a staller could choose a small lead to shorten it.
 
 ## Measurements
 

@@ -242,9 +242,10 @@ impl PeerState {
         if tip_count > 0 && self.unserved_tips.is_empty() {
             self.history.shorten_down_mark();
         }
-        // The *down* mark stays, because a staller can choose a small lead.
-        self.unserved_tips
-            .retain(|(claim, time)| claim.work > chain.get_work() || now >= *time + ORPHANING_PERIOD);
+        // The miner of an orphaned tip follows the winner. The *down* mark stays, because a staller can do that too.
+        self.unserved_tips.retain(|(claim, time)| {
+            claim.work > chain.get_work() || self.current_time <= *time || now >= *time + ORPHANING_PERIOD
+        });
         if self.unserved_tips.len() < tip_count.min(FAULTY_CLAIM_COUNT) {
             self.history.revoke_faulty_mark();
         }

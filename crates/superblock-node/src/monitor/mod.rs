@@ -20,7 +20,7 @@
 //!
 //! A complaint about a ready or heavier claim that no probe confirms, and such a failed audit, start at 10 minutes. A mark counts
 //! as no repeat, and no audit counts, while most peers fail or have missed a probe in the last minute. A *faulty* mark is revoked if
-//! the node obtains those tips later, or overtakes them within 10 minutes. Marks and repeat counts outlast a restart and a change of the list.
+//! the node obtains those tips later, or overtakes them within 10 minutes and the peer follows. Marks and repeat counts outlast a restart and a change of the list.
 //!
 //! **Readiness.** The monitor judges only while its node is ready and it hears over half of the peers, in any signed claim.
 //! Its attestations are ready under the same conditions, once it has judged for 5 s.

@@ -660,7 +660,8 @@ fn orphaned_tip_of_a_miner_that_failed_its_audits_leaves_it_down_and_not_faulty(
     let steps = simulation.run(20, 1, &|request| claim_tip(&tip).filter(|_| request.path != Path::Audit));
     assert!(has_status(&steps, Status::Faulty));
     simulation.height += 2;
-    assert_eq!(simulation.run(1, 0, &answer_honestly).pop().unwrap()[0], Status::Down);
+    assert_eq!(simulation.run(3, 1, &|_| claim_tip(&tip)).pop().unwrap()[0], Status::Faulty);
+    assert_eq!(simulation.run(3, 0, &answer_honestly).pop().unwrap()[0], Status::Down);
     assert_eq!(simulation.get_remaining_seconds() / 60, 9);
 }
 
