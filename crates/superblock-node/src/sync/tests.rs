@@ -82,6 +82,17 @@ async fn full_blocks_fill_the_link_and_cross_it_once_at_any_rate() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slower_source_does_not_hold_up_faster_ones() {
+    let genesis = create_genesis(400);
+    let (node, chain) =
+        (MemoryNode::start(&genesis, UNLIMITED_RATE, |_| {}), mine_blocks(&genesis, 400, FULL));
+    for bytes_per_second in [1_000_000, 20_000_000, 20_000_000] {
+        node.connect(&create_peer(&chain, true, bytes_per_second)).await;
+    }
+    assert_below(node.wait_for_chain(&chain).await, 1.25 * (400 * FULL) as f64 / 40e6);
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_blocks_cross_a_slow_link_once_whichever_peer_announces_first() {
     // In the last case the blocks come faster than the link carries them.
     for (bytes_per_second, interval) in [(250_000, 3), (60_000, 6), (15_000, 20), (60_000, 2)] {

@@ -56,8 +56,6 @@ pub(super) struct RequestTag {
     download_id: Option<DownloadId>,
     index: u64,
     time: Instant,
-    /// The peer's requests in flight at that time, with this one.
-    pending_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,9 +118,9 @@ pub(super) struct PeerStatus {
 struct PeerState {
     is_outbound: bool,
     announcement: Announcement,
-    /// The moving averages of its response times, and of those divided by the requests in flight.
+    /// The moving average of its response times, and the least.
     latency: Duration,
-    service_time: Duration,
+    round_trip: Duration,
     pending_count: usize,
     /// The connection's bytes that are recorded, and their limit until the next response.
     byte_count: u64,
@@ -184,8 +182,7 @@ impl Context {
         request: PeerRequest,
     ) -> u64 {
         self.get_peer_mut(peer_id).pending_count += 1;
-        let pending_count = self.peers[&peer_id].pending_count;
-        let tag = RequestTag { peer_id, download_id, index: self.take_id(), time: self.now, pending_count };
+        let tag = RequestTag { peer_id, download_id, index: self.take_id(), time: self.now };
         self.actions.push(Action::Send { tag, request });
         tag.index
     }
@@ -245,7 +242,7 @@ impl Table {
             failed_claim: BlockReference { work: 0, ..announcement.tip },
             announcement,
             latency,
-            service_time: latency,
+            round_trip: latency,
             pending_count: 0,
             byte_count: 0,
             byte_limit: 0,
@@ -295,7 +292,7 @@ impl Table {
         if let Some(peer) = context.peers.get_mut(&tag.peer_id) {
             let duration = context.now - tag.time;
             peer.latency = (3 * peer.latency + duration) / 4;
-            peer.service_time = (3 * peer.service_time + duration / tag.pending_count as u32) / 4;
+            peer.round_trip = peer.round_trip.min(duration);
             (peer.pending_count, peer.byte_limit) =
                 (peer.pending_count - 1, peer.byte_count + MAXIMUM_MESSAGE_BYTES as u64);
             if let Some(questions) = peer.comparison.take_if(|_| tag.download_id.is_none()) {

@@ -1,12 +1,16 @@
 //! Sends the requests of one download, and takes their responses.
 
-use superblock_chain::payload::{MAXIMUM_PAYLOAD_BYTES, check_payload};
+use superblock_chain::payload::check_payload;
 use tokio::time::Instant;
 
-use super::{Context, PeerId, Peers, blocks::count_body_bytes, download::Download, sources::SentRequest};
+use super::{
+    Context, PeerId, Peers,
+    blocks::count_body_bytes,
+    download::Download,
+    sources::{RESPONSE_LIMIT, SentRequest},
+};
 use crate::peer::protocol::{PeerRequest, PeerResponse};
 
-const RESPONSE_LIMIT: u64 = MAXIMUM_PAYLOAD_BYTES as u64;
 /// While so many requests for bodies are in flight, a further one waits until it can fill a response.
 const PARTIAL_REQUEST_COUNT: usize = 6;
 
@@ -50,17 +54,24 @@ impl Download {
             }
         }
         while !self.is_ending {
-            let mut requests = self.list_open_requests();
-            let choice = requests
-                .find_map(|request| Some((self.sources.choose_source(&context.peers, &request)?, request)));
-            drop(requests);
-            let Some((peer_id, request)) = choice else { return };
-            let expected_byte_count = match &request {
-                PeerRequest::Bodies(bodies) => self.blocks.estimate_response_bytes(bodies.len()),
-                PeerRequest::Headers(range) => {
-                    (range.last_height - range.parent_height) * self.headers.header_byte_count
-                }
-                _ => 1,
+            let choose_source = |request| {
+                let byte_count = match &request {
+                    PeerRequest::Bodies(bodies) => self.blocks.estimate_response_bytes(bodies.len()),
+                    PeerRequest::Headers(range) => {
+                        (range.last_height - range.parent_height) * self.headers.header_byte_count
+                    }
+                    _ => 1,
+                };
+                Some((
+                    self.sources.choose_source(&context.peers, &request, byte_count, context.now)?,
+                    request,
+                    byte_count,
+                ))
+            };
+            let Some((peer_id, request, expected_byte_count)) =
+                self.list_open_requests().find_map(choose_source)
+            else {
+                return;
             };
             let awaited_byte_count: u64 =
                 self.sources.list_awaited_requests().map(|sent| sent.expected_byte_count).sum();
@@ -155,6 +166,7 @@ impl Download {
                 is_needed
             }
             (PeerRequest::Headers(range), PeerResponse::Headers(batch)) => {
+                self.sources.record_transfer(&context.peers, &sent, sent.expected_byte_count, context.now);
                 self.headers.insert_batch(*range, batch, peer_id)
             }
             (PeerRequest::Bodies(request), PeerResponse::Bodies(bodies)) => {
@@ -164,6 +176,7 @@ impl Download {
                     return context.ban_peer(peer_id, error.into());
                 }
                 let byte_count: u64 = bodies.iter().map(|body| count_body_bytes(body)).sum();
+                self.sources.record_transfer(&context.peers, &sent, byte_count, context.now);
                 if bodies.len() < request.len() && byte_count < RESPONSE_LIMIT / 2 {
                     self.sources.record_wasted_time(&context.peers, peer_id, duration);
                 }

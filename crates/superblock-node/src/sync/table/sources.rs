@@ -5,13 +5,20 @@ use std::{
     time::Duration,
 };
 
+use superblock_chain::payload::MAXIMUM_PAYLOAD_BYTES;
 use tokio::time::Instant;
 
 use super::{PeerId, Peers};
 use crate::peer::protocol::{MAXIMUM_PENDING_REQUESTS, PeerRequest};
 
+pub(super) const RESPONSE_LIMIT: u64 = MAXIMUM_PAYLOAD_BYTES as u64;
 /// The least by which an inbound source must be faster than an outbound one to get a request.
 const INBOUND_HANDICAP: Duration = Duration::from_secs(1);
+/// A source gets no further request while its responses are expected to take this long, or exceed its sample by this factor.
+const MAXIMUM_QUEUE_DURATION: Duration = Duration::from_secs(1);
+const MAXIMUM_QUEUE_FACTOR: u64 = 16;
+/// A source at one of its limits is awaited if the others are this many times slower. They would hold up the later blocks.
+const BUSY_FACTOR: u32 = 2;
 /// A repair does not know which peers have its blocks, so it asks inbound ones last.
 const REPAIR_HANDICAP: Duration = Duration::from_secs(600);
 
@@ -21,6 +28,10 @@ pub(super) struct Source {
     refusals: BTreeSet<(u64, u64, bool)>,
     /// The time of its refused, short and stalled responses.
     wasted_time: Duration,
+    /// Its latest responses: their bytes, up to [`RESPONSE_LIMIT`], their time besides round trips, and their end.
+    sample_byte_count: u64,
+    sample_duration: Duration,
+    response_time: Option<Instant>,
 }
 
 impl Source {
@@ -100,30 +111,63 @@ impl Sources {
             .filter(move |id| !stalled_ids.contains(id) && self.can_answer(peers, *id, request))
     }
 
-    /// Returns the source that should answer `request` soonest, or `None` to wait for one.
-    pub fn choose_source(&self, peers: &Peers, request: &PeerRequest) -> Option<PeerId> {
+    /// Returns the source that should send the `byte_count` bytes for `request` soonest, or `None` to wait for one.
+    pub fn choose_source(
+        &self,
+        peers: &Peers,
+        request: &PeerRequest,
+        byte_count: u64,
+        now: Instant,
+    ) -> Option<PeerId> {
         let names_chain = match request {
             PeerRequest::Headers(range) => range.last_hash.is_none(),
             request => matches!(request, PeerRequest::Hashes(_)),
         };
-        let estimate_delay = |id: &PeerId| {
-            let peer = &peers[id];
+        let rate_source = |id: PeerId| {
+            let (peer, source) = (&peers[&id], &self.members[&id]);
+            let queue = self.requests.iter().filter(|sent| sent.peer_id == id);
+            let queued_byte_count: u64 = queue.map(|sent| sent.expected_byte_count).sum();
+            let estimate_duration = |byte_count| {
+                source.sample_duration.mul_f64(byte_count as f64 / source.sample_byte_count.max(1) as f64)
+            };
+            let is_busy = peer.pending_count >= MAXIMUM_PENDING_REQUESTS
+                || queued_byte_count > MAXIMUM_QUEUE_FACTOR * source.sample_byte_count
+                || estimate_duration(queued_byte_count) > MAXIMUM_QUEUE_DURATION;
+            let waiting_time = self
+                .requests
+                .iter()
+                .find(|sent| sent.peer_id == id)
+                .map_or(Duration::ZERO, |sent| now - sent.time);
+            let delay = waiting_time.max(peer.round_trip + estimate_duration(queued_byte_count + byte_count));
             let handicap = if peer.is_outbound { Duration::ZERO } else { self.inbound_handicap };
-            peer.service_time * (peer.pending_count as u32 + 1) + self.members[id].wasted_time + handicap
+            let is_leader = names_chain && self.leader_id == Some(id);
+            (
+                !is_leader,
+                delay * if is_busy { BUSY_FACTOR } else { 1 } + source.wasted_time + handicap,
+                is_busy,
+                id,
+            )
         };
-        let mut candidates = Vec::from_iter(self.list_candidates(peers, request));
-        if names_chain && let Some(leader_id) = self.leader_id.filter(|id| candidates.contains(id)) {
-            candidates = vec![leader_id];
-        }
-        let prefers_outbound = peers[&candidates.iter().copied().min_by_key(estimate_delay)?].is_outbound;
-        candidates.retain(|id| {
-            peers[id].pending_count < MAXIMUM_PENDING_REQUESTS && (peers[id].is_outbound || !prefers_outbound)
-        });
-        candidates.into_iter().min_by_key(estimate_delay)
+        let (_, _, is_busy, id) = self.list_candidates(peers, request).map(rate_source).min()?;
+        (!is_busy).then_some(id)
     }
 
     pub fn list_awaited_requests(&self) -> impl Iterator<Item = &SentRequest> {
         self.requests.iter().filter(|sent| !sent.is_abandoned)
+    }
+
+    /// Records that the response to `sent` had `byte_count` bytes.
+    pub fn record_transfer(&mut self, peers: &Peers, sent: &SentRequest, byte_count: u64, now: Instant) {
+        let Some(source) = self.members.get_mut(&sent.peer_id) else { return };
+        let start_time = source
+            .response_time
+            .replace(now)
+            .unwrap_or(sent.time)
+            .max(sent.time + peers[&sent.peer_id].round_trip);
+        let total_count = source.sample_byte_count + byte_count;
+        source.sample_byte_count = total_count.min(RESPONSE_LIMIT);
+        let share = source.sample_byte_count as f64 / total_count.max(1) as f64;
+        source.sample_duration = (source.sample_duration + (now - start_time)).mul_f64(share);
     }
 
     pub fn record_refusal(&mut self, peer_id: PeerId, request: &PeerRequest) {
