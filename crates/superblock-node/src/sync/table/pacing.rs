@@ -62,7 +62,8 @@ impl Pacer {
     pub fn record_bytes(&mut self, byte_count: u64, minimum_rate: &MinimumRate, now: Instant) {
         self.received_byte_count += byte_count;
         let own_rate = self.window as f64 / WINDOW_DURATION.as_secs_f64();
-        let required_rate = minimum_rate.0.max(own_rate / 8.0) / 4f64.powi(self.stall_count.min(4) as i32);
+        let required_rate = (minimum_rate.0 / 4f64.powi(self.stall_count.min(4) as i32))
+            .max(own_rate / 8.0 / f64::from(self.stall_count + 1));
         let credit = Duration::from_secs_f64(byte_count as f64 / required_rate);
         self.progress_time = (self.progress_time + credit).min(now + MAXIMUM_CREDIT);
     }

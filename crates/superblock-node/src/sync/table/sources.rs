@@ -123,6 +123,8 @@ impl Sources {
             PeerRequest::Headers(range) => range.last_hash.is_none(),
             request => matches!(request, PeerRequest::Hashes(_)),
         };
+        // The next bodies can be larger than the last ones.
+        let byte_count = if matches!(request, PeerRequest::Bodies(_)) { RESPONSE_LIMIT } else { byte_count };
         let rate_source = |id: PeerId| {
             let (peer, source) = (&peers[&id], &self.members[&id]);
             let queue = self.requests.iter().filter(|sent| sent.peer_id == id);
