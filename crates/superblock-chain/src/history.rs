@@ -68,6 +68,11 @@ impl Accumulator {
         self.leaf_count
     }
 
+    /// Returns the roots of the complete subtrees, from oldest to newest.
+    pub fn peaks(&self) -> &[Hash] {
+        &self.peaks
+    }
+
     /// Appends a subtree of `2^depth` leaves and returns the inner nodes that this completes.
     ///
     /// The leaf count must be a multiple of `2^depth`, as [`cover_range`] guarantees.

@@ -24,5 +24,5 @@ pub use header::{BlockRecord, BlockReference, CompactHeader, Header, SealedHeade
 pub use interlink::Level;
 pub use memory::MemoryChain;
 pub use payload::Transaction;
-pub use state::{BlockTemplate, ChainState, ConnectedBlock};
+pub use state::{BlockTemplate, ChainState, ConnectedBlock, StateSummary};
 pub use view::{ChainView, ReadError};

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
-    BlockRecord, ChainView, CompactHeader, Consensus, Hash, Header, ReadError, ValidationError,
+    BlockRecord, ChainView, CompactHeader, Consensus, Hash, Header, ReadError, ValidationError, Work,
     hash::search_nonces,
     history::{Accumulator, InnerNodes, cover_range},
     interlink::{InterlinkEntry, Witness, compute_content_hash},
@@ -47,6 +49,27 @@ impl BlockTemplate {
     }
 }
 
+/// An interlink with more entries needs a block with over 2^64 times the minimum work.
+const MAXIMUM_SUMMARY_LENGTH: usize = 66;
+
+/// All of a [`ChainState`] at a known height that determines the later blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateSummary {
+    timestamp: u64,
+    work: Work,
+    /// The hash and height of each entry, from genesis to the tip.
+    interlink: Vec<(Hash, u64)>,
+    peaks: Vec<Hash>,
+}
+
+impl StateSummary {
+    /// Returns whether the lists have lengths that a state at `height` can have.
+    pub fn has_valid_lengths(&self, height: u64) -> bool {
+        (1..=MAXIMUM_SUMMARY_LENGTH).contains(&self.interlink.len())
+            && height.checked_add(1).is_some_and(|count| count.count_ones() as usize == self.peaks.len())
+    }
+}
+
 /// The O(log n) state at a tip that determines every commitment of the next block.
 #[derive(Clone, Debug)]
 pub struct ChainState {
@@ -84,6 +107,38 @@ impl ChainState {
         history.append_subtree(0, tip.hash);
         let interlink = vec![(tip.to_interlink_entry(&consensus), 0)];
         Self { consensus, tip, interlink, history_root: history.compute_root(), history }
+    }
+
+    /// Returns the state at `height` that an untrusted `summary` describes, unless its lengths are invalid. It lets later headers be validated
+    /// before the earlier ones. They are valid only if those lead to a state with the same summary. Its tip has no commitments.
+    pub fn from_summary(consensus: Consensus, height: u64, summary: &StateSummary) -> Option<Self> {
+        let (hash, _) = *summary.interlink.last().filter(|_| summary.has_valid_lengths(height))?;
+        let header = Header { height, timestamp: summary.timestamp, work: summary.work, ..Header::default() };
+        let tip = BlockRecord {
+            header,
+            hash,
+            payload_root: Hash::ZERO,
+            content_hash: Hash::ZERO,
+            higher_level_height: 0,
+        };
+        let build_entry =
+            |&(hash, height)| (InterlinkEntry { hash, level: consensus.compute_level(&hash) }, height);
+        let (interlink, mut history) =
+            (summary.interlink.iter().map(build_entry).collect(), Accumulator::default());
+        for (position, peak) in cover_range(0..height + 1).zip(&summary.peaks) {
+            history.append_subtree(position.depth, *peak);
+        }
+        Some(Self { consensus, tip, interlink, history_root: history.compute_root(), history })
+    }
+
+    /// Returns what [`Self::from_summary`] needs.
+    pub fn to_summary(&self) -> StateSummary {
+        StateSummary {
+            timestamp: self.tip.header.timestamp,
+            work: self.tip.header.work,
+            interlink: self.interlink.iter().map(|(entry, height)| (entry.hash, *height)).collect(),
+            peaks: self.history.peaks().to_vec(),
+        }
     }
 
     /// Returns the network's rules.

@@ -29,7 +29,7 @@ use crate::{
     peer::{
         LocalFeeds, Peer, PeerError,
         link::Link,
-        protocol::{Announcement, Message, PeerRequest, PeerResponse, SyncStatus},
+        protocol::{Announcement, Message, POOL_UPDATE_MARKER, PeerRequest, PeerResponse, SyncStatus},
         respond_from_chain,
     },
     readiness::ChainEvent,
@@ -146,6 +146,8 @@ pub struct MockPeer {
     pub state: watch::Sender<(Arc<MemoryChain>, Announcement)>,
     pub filter: Arc<ResponseFilter>,
     pub is_outbound: bool,
+    /// Whether it sends the marker that 0.4.0 does not.
+    pub has_marker: bool,
     pub round_trip: Duration,
     pub uplink: Arc<MemoryLink>,
 }
@@ -158,6 +160,7 @@ impl MockPeer {
             state: watch::Sender::new((Arc::new(chain.clone()), announcement)),
             filter: Arc::new(|_, response| Some(response)),
             is_outbound: true,
+            has_marker: false,
             round_trip: Duration::from_millis(100),
             uplink: MemoryLink::new(UNLIMITED_RATE),
         }
@@ -186,6 +189,9 @@ impl MockPeer {
             }
         };
         let write_messages = async {
+            if self.has_marker {
+                writer.write_message(&Message::PoolSequence(POOL_UPDATE_MARKER)).await?;
+            }
             loop {
                 let message = tokio::select! {
                     biased;

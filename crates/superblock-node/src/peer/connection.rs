@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -25,7 +25,7 @@ use super::{
     PeerError, Violation,
     link::{Link, LinkReader, LinkWriter, split_fragments},
     protocol::{
-        Announcement, GossipAddress, MAXIMUM_MESSAGE_BYTES, MAXIMUM_PENDING_REQUESTS, Message, PeerRequest,
+        Announcement, GossipAddress, MAXIMUM_MESSAGE_BYTES, MAXIMUM_PENDING_WEIGHT, Message, PeerRequest,
         PeerResponse,
     },
     relay::{PoolFeed, RelayState},
@@ -109,7 +109,7 @@ impl Peer {
             is_leader: AtomicBool::new(false),
             byte_counter: OnceLock::new(),
             latency: Mutex::new(latency),
-            request_permits: Arc::new(Semaphore::new(MAXIMUM_PENDING_REQUESTS)),
+            request_permits: Arc::new(Semaphore::new(MAXIMUM_PENDING_WEIGHT as usize)),
             requests: request_sender,
             close_reasons: close_sender,
         });
@@ -125,10 +125,19 @@ impl Peer {
         self.address.is_some()
     }
 
+    /// Returns whether the peer has sent [`super::protocol::POOL_UPDATE_MARKER`].
+    pub fn has_marker(&self) -> bool {
+        self.relay.accepts_updates.load(Relaxed)
+    }
+
     /// Returns a response that `request` accepts, or `Unavailable` once the connection has ended.
     pub async fn send_request(&self, request: PeerRequest) -> PeerResponse {
-        let permit =
-            self.request_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let permit = self
+            .request_permits
+            .clone()
+            .acquire_many_owned(request.get_weight(self.has_marker()))
+            .await
+            .expect("the semaphore is never closed");
         let (response_sender, response) = oneshot::channel();
         let pending =
             PendingRequest { request, response_sender, start_time: Instant::now(), _permit: permit };
@@ -138,8 +147,9 @@ impl Peer {
 
     /// Returns the expected time until a new request is answered.
     pub fn estimate_delay(&self) -> Duration {
-        let pending_count = MAXIMUM_PENDING_REQUESTS - self.request_permits.available_permits();
-        *self.latency.lock() * (pending_count as u32 + 1)
+        let pending_count = (MAXIMUM_PENDING_WEIGHT - self.request_permits.available_permits() as u32)
+            / PeerRequest::TIME.get_weight(false);
+        *self.latency.lock() * (pending_count + 1)
     }
 
     /// Ends the connection. The first reason wins.
@@ -185,12 +195,12 @@ impl ConnectionDriver {
             last_message_time: Mutex::new(Instant::now()),
             last_response_time: Mutex::new(Instant::now()),
         };
-        let (received_sender, mut received_requests) = mpsc::channel(MAXIMUM_PENDING_REQUESTS);
+        let (received_sender, mut received_requests) = mpsc::unbounded_channel::<(PeerRequest, _)>();
         let (response_sender, responses) = mpsc::channel(1);
         let answer_requests = async {
             // A peer that does not read holds at most this response and the one that is being written.
             while let Ok(permit) = response_sender.reserve().await
-                && let Some(request) = received_requests.recv().await
+                && let Some(request) = received_requests.recv().await.map(|(request, _permit)| request)
             {
                 permit.send(respond(request).await);
             }
@@ -213,9 +223,10 @@ impl Exchange<'_> {
     async fn read_messages(
         &self,
         mut reader: LinkReader<impl AsyncRead>,
-        received_requests: mpsc::Sender<PeerRequest>,
+        received_requests: mpsc::UnboundedSender<(PeerRequest, OwnedSemaphorePermit)>,
     ) -> Result<Infallible, PeerError> {
         let (mut window_start, mut message_count) = (Instant::now(), 0);
+        let permits = Arc::new(Semaphore::new(MAXIMUM_PENDING_WEIGHT as usize));
         loop {
             if message_count == MAXIMUM_MESSAGE_RATE {
                 sleep_until(window_start + Duration::from_secs(1)).await;
@@ -240,10 +251,14 @@ impl Exchange<'_> {
                         self.peer.relay.receive_update(node, update);
                     }
                 }
-                Message::Request(request) => received_requests.try_send(request).map_err(|_| {
-                    let limit = MAXIMUM_PENDING_REQUESTS;
-                    Violation::Limit { name: "pending requests", length: limit + 1, limit }
-                })?,
+                Message::Request(request) => {
+                    let (weight, limit) = (request.get_weight(true), MAXIMUM_PENDING_WEIGHT as usize);
+                    let length = limit - permits.available_permits() + weight as usize;
+                    let violation = Violation::Limit { name: "units of pending requests", length, limit };
+                    received_requests
+                        .send((request, permits.clone().try_acquire_many_owned(weight).or(Err(violation))?))
+                        .ok();
+                }
                 Message::Response(response) => self.deliver_response(response)?,
             }
         }

@@ -20,6 +20,8 @@ pub enum Violation {
     UnexpectedResponse,
     #[error(transparent)]
     InvalidData(#[from] ValidationError),
+    #[error("the summary of the state at height {height} is wrong")]
+    WrongSummary { height: u64 },
     #[error("the announced tip has work {work}, not the claimed {claimed_work}")]
     InflatedClaim { claimed_work: Work, work: Work },
 }

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use serde_with::{FromInto, serde_as};
 use superblock_chain::{
-    BlockReference, ChainView, CompactHeader, Consensus, Hash, MemoryChain, ReadError, Transaction,
+    BlockReference, ChainView, CompactHeader, Consensus, Hash, MemoryChain, ReadError, StateSummary,
+    Transaction,
     payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
 };
 use superblock_wire::PublicKey;
@@ -21,8 +22,8 @@ pub(crate) const MAXIMUM_HASH_COUNT: usize = 128;
 pub(crate) const MAXIMUM_RECENT_COUNT: usize = 8;
 /// The limit on the addresses in a [`Hello`].
 pub const MAXIMUM_ADDRESS_COUNT: usize = 32;
-/// The limit on one peer's unanswered requests.
-pub(crate) const MAXIMUM_PENDING_REQUESTS: usize = 16;
+/// The limit on the sum of [`PeerRequest::get_weight`] over one peer's unanswered requests.
+pub(crate) const MAXIMUM_PENDING_WEIGHT: u32 = 64;
 /// The limit on an encoded message: one full payload and its length prefixes.
 pub const MAXIMUM_MESSAGE_BYTES: usize = MAXIMUM_PAYLOAD_BYTES + 16 * 1024;
 
@@ -185,6 +186,14 @@ pub struct HeaderRange {
     pub last_hash: Option<Hash>,
 }
 
+impl HeaderRange {
+    fn matches_batch(&self, batch: &HeaderBatch) -> bool {
+        batch.parent_height == self.parent_height
+            && batch.headers.len() as u64 == self.last_height - self.parent_height
+            && self.last_hash.is_none_or(|hash| hash == batch.last_hash)
+    }
+}
+
 /// A request, which is answered from the receiver's current chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerRequest {
@@ -205,6 +214,8 @@ pub enum PeerRequest {
     BodyPart(u64, Hash, Vec<u16>),
     /// The pool's transactions with these short ids, which [`PeerResponse::Transactions`] answers.
     OfferedTransactions(Vec<ShortId>),
+    /// A batch of headers, and the state before it.
+    SummarizedHeaders(HeaderRange),
 }
 
 /// The answer to the [`PeerRequest`] of the same name.
@@ -233,6 +244,8 @@ pub enum PeerResponse {
     ShortBody(Vec<ShortId>),
     /// One transaction per index that the block has.
     BodyPart(Vec<Transaction>),
+    /// The whole range. A sender that cannot read the state answers with [`Self::Headers`].
+    SummarizedHeaders(HeaderBatch, Box<StateSummary>),
 }
 
 pub(super) fn check_length(name: &'static str, length: usize, limit: usize) -> Result<(), Violation> {
@@ -254,7 +267,7 @@ impl Message {
             Self::Request(PeerRequest::Hashes(heights)) => {
                 check_length("heights", heights.len(), MAXIMUM_HASH_COUNT)
             }
-            Self::Request(PeerRequest::Headers(range)) => {
+            Self::Request(PeerRequest::Headers(range) | PeerRequest::SummarizedHeaders(range)) => {
                 let length = range.last_height.wrapping_sub(range.parent_height);
                 check_length("headers", length.try_into().unwrap_or(usize::MAX), MAXIMUM_BATCH_LENGTH)
             }
@@ -286,16 +299,23 @@ impl PeerRequest {
     /// not state its time can answer it with no hashes.
     pub const TIME: Self = Self::Hashes(Vec::new());
 
+    /// Returns its share of [`MAXIMUM_PENDING_WEIGHT`]. A request for headers takes little memory, but weighs as much as
+    /// the others for a receiver that has not sent [`POOL_UPDATE_MARKER`].
+    pub(crate) fn get_weight(&self, has_marker: bool) -> u32 {
+        if has_marker && matches!(self, Self::Headers(_) | Self::SummarizedHeaders(_)) { 1 } else { 4 }
+    }
+
     /// Returns whether `response` has the type and the length that this request permits.
     pub(super) fn accepts_response(&self, response: &PeerResponse) -> bool {
         match (self, response) {
             (_, PeerResponse::Unavailable) => true,
             (Self::Hashes(heights), PeerResponse::Hashes(hashes)) => hashes.len() == heights.len(),
             (_, PeerResponse::Time(_)) => *self == Self::TIME,
-            (Self::Headers(range), PeerResponse::Headers(batch)) => {
-                batch.parent_height == range.parent_height
-                    && batch.headers.len() as u64 == range.last_height - range.parent_height
-                    && range.last_hash.is_none_or(|hash| hash == batch.last_hash)
+            (Self::Headers(range) | Self::SummarizedHeaders(range), PeerResponse::Headers(batch)) => {
+                range.matches_batch(batch)
+            }
+            (Self::SummarizedHeaders(range), PeerResponse::SummarizedHeaders(batch, summary)) => {
+                range.matches_batch(batch) && summary.has_valid_lengths(range.parent_height)
             }
             (Self::Bodies(blocks), PeerResponse::Bodies(bodies)) => {
                 (1..=blocks.len()).contains(&bodies.len())

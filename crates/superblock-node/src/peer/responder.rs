@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use superblock_chain::{ChainView, Hash, ReadError, Transaction, payload::MAXIMUM_PAYLOAD_BYTES};
+use superblock_chain::{ChainState, ChainView, Hash, ReadError, Transaction, payload::MAXIMUM_PAYLOAD_BYTES};
 use superblock_store::StoreView;
 use tokio::sync::Semaphore;
 
@@ -72,7 +72,7 @@ fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResp
         PeerRequest::Hashes(heights) => {
             PeerResponse::Hashes(heights.iter().copied().map(read_hash).collect::<Result<_, _>>()?)
         }
-        PeerRequest::Headers(range) => {
+        PeerRequest::Headers(range) | PeerRequest::SummarizedHeaders(range) => {
             let hash = read_hash(range.last_height)?;
             if range.last_hash.is_some_and(|expected_hash| expected_hash != hash) {
                 return Ok(PeerResponse::Unavailable);
@@ -82,12 +82,12 @@ fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResp
                 Err(ReadError::Corrupt { .. }) => Hash::ZERO,
                 result => result?,
             };
-            PeerResponse::Headers(HeaderBatch::read_after(
-                view,
-                range.parent_height,
-                parent_hash,
-                range.last_height,
-            )?)
+            let batch = HeaderBatch::read_after(view, range.parent_height, parent_hash, range.last_height)?;
+            let load_state = || ChainState::load(view, range.parent_height).ok();
+            match matches!(request, PeerRequest::SummarizedHeaders(_)).then(load_state).flatten() {
+                Some(state) => PeerResponse::SummarizedHeaders(batch, Box::new(state.to_summary())),
+                None => PeerResponse::Headers(batch),
+            }
         }
         PeerRequest::Bodies(blocks) => match read_bodies(view, blocks)? {
             bodies if bodies.is_empty() => PeerResponse::Unavailable,
@@ -125,7 +125,9 @@ fn read_bodies(view: &dyn ChainView, blocks: &[(u64, Hash)]) -> Result<Vec<Vec<T
 /// Starts to read about as much as the response to `request` can hold.
 fn prefetch_response(view: &StoreView, request: &PeerRequest) {
     match request {
-        PeerRequest::Headers(range) => view.prefetch_prefix(range.parent_height..range.last_height, 0),
+        PeerRequest::Headers(range) | PeerRequest::SummarizedHeaders(range) => {
+            view.prefetch_prefix(range.parent_height..range.last_height, 0)
+        }
         PeerRequest::Bodies(blocks) if !blocks.is_empty() => {
             let (first_height, last_height) = (blocks[0].0, blocks[blocks.len() - 1].0);
             let end_height =
@@ -158,7 +160,7 @@ fn respond_from_node(chain: &ChainService, request: &PeerRequest) -> PeerRespons
             let response = respond_from_chain(&*view, request)
                 .inspect_err(|error| handle.report_read_error(error))
                 .unwrap_or(PeerResponse::Unavailable);
-            if matches!(response, PeerResponse::Headers(_)) {
+            if matches!(response, PeerResponse::Headers(_) | PeerResponse::SummarizedHeaders(..)) {
                 handle.metrics().served_batch_count.inc();
             }
             response

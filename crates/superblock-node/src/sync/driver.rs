@@ -89,7 +89,12 @@ impl Driver {
             self.context.get_latest_timestamp(),
         );
         events.into_iter().for_each(|event| self.record_event(event));
-        self.peers.values().for_each(|peer| self.table.record_bytes(peer.id, peer.count_received_bytes()));
+        for peer in self.peers.values() {
+            self.table.record_bytes(peer.id, peer.count_received_bytes());
+            if peer.has_marker() {
+                self.table.record_marker(peer.id);
+            }
+        }
         let (actions, poll_time) = self.table.poll_actions();
         for peer in self.peers.values() {
             let status = self.table.get_peer_status(peer.id);
@@ -155,7 +160,10 @@ impl Driver {
             Action::Validate { download_id, job, is_outbound } => {
                 let thread = self.inbound_thread.clone();
                 let validate = async move {
-                    let _permit = if is_outbound { None } else { thread.acquire().await.ok() };
+                    if is_outbound {
+                        return Event::Validated(download_id, job.validate_lanes().await);
+                    }
+                    let _permit = thread.acquire().await;
                     Event::Validated(download_id, run_blocking(|| job.validate_batches()).await)
                 };
                 self.operations.push(validate.boxed());

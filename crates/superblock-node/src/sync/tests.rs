@@ -13,13 +13,16 @@ use futures_util::future::join_all;
 use superblock_chain::{ChainView, MemoryChain, payload::MAXIMUM_PAYLOAD_BYTES};
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::repair::repair_segments;
 use crate::{
     memory_network::{MemoryLink, MemoryNode, MockPeer, UNLIMITED_RATE, create_genesis, mine_blocks},
-    peer::protocol::{PeerRequest, PeerResponse},
+    peer::{
+        protocol::{HeaderRange, PeerRequest, PeerResponse},
+        respond_from_chain,
+    },
 };
 
 const FULL: usize = MAXIMUM_PAYLOAD_BYTES;
@@ -66,6 +69,38 @@ async fn headers_are_pipelined_over_all_peers() {
     connect_peers(&node, &MockPeer::new(&chain), 4).await;
     assert_below(node.wait_for_chain(&chain).await, 0.8);
     assert_byte_ratio(&node, count_header_bytes(150_000), 1.05);
+}
+
+#[tokio::test(start_paused = true)]
+async fn upgraded_peer_gets_more_requests_and_its_summaries_are_verified() {
+    let genesis = create_genesis(150_000);
+    let chain = mine_blocks(&genesis, 150_000, 0);
+    let (honest, other_chain) =
+        (MockPeer { has_marker: true, ..MockPeer::new(&chain) }, mine_blocks(&genesis, 20_000, 8));
+    // Its first summaries are those of another chain.
+    let hostile = filter_responses(honest.clone(), move |request, response| match (request, response) {
+        (PeerRequest::SummarizedHeaders(range), PeerResponse::SummarizedHeaders(batch, _))
+            if range.last_height < 20_000 =>
+        {
+            let request = PeerRequest::SummarizedHeaders(HeaderRange { last_hash: None, ..*range });
+            let Ok(PeerResponse::SummarizedHeaders(_, summary)) = respond_from_chain(&other_chain, &request)
+            else {
+                panic!("other_chain has {range:?}")
+            };
+            Some(PeerResponse::SummarizedHeaders(batch, summary))
+        }
+        (_, response) => Some(response),
+    });
+    let node = MemoryNode::start(&genesis, UNLIMITED_RATE, |_| {});
+    node.connect(&honest).await;
+    assert_below(node.wait_for_chain(&chain).await, 0.8);
+    assert_byte_ratio(&node, count_header_bytes(150_000), 1.06);
+
+    let node = MemoryNode::start(&genesis, UNLIMITED_RATE, |_| {});
+    timeout(Duration::from_secs(2), node.connect(&hostile).await.wait_until_closed())
+        .await
+        .expect("the peer is banned");
+    assert!(node.get_tip().height < 20_000, "the tip is {:?}", node.get_tip());
 }
 
 #[tokio::test(start_paused = true)]
@@ -184,9 +219,7 @@ async fn hostile_sources_that_come_first_do_not_stall_a_catch_up() {
             Some(response)
         }),
         // It announces the honest tip, and names and serves another chain.
-        filter_responses(peer.clone(), move |request, _| {
-            crate::peer::respond_from_chain(&lighter, request).ok()
-        }),
+        filter_responses(peer.clone(), move |request, _| respond_from_chain(&lighter, request).ok()),
         MockPeer { uplink: MemoryLink::new(30_000), ..peer },
     ];
     for (index, hostile) in hostile_peers.into_iter().enumerate() {
@@ -283,7 +316,7 @@ async fn headers_beyond_the_memory_limit_are_requested_again_and_must_be_the_pro
                     if highest_height.fetch_max(range.last_height, Relaxed) >= range.last_height =>
                 {
                     repeated_height.compare_exchange(0, range.parent_height, Relaxed, Relaxed).ok();
-                    crate::peer::respond_from_chain(&lighter, request).ok()
+                    respond_from_chain(&lighter, request).ok()
                 }
                 _ => Some(response),
             },

@@ -1,13 +1,21 @@
 //! Full validation of consecutive batches of headers.
+//!
+//! Each hash depends on all earlier ones. A *lane* of batches can still be validated in parallel with those before it,
+//! from a state that its source has stated. Its results count only if the previous lane ends in that state.
 
 use std::sync::Arc;
 
-use superblock_chain::{BlockReference, ChainState, ChainView, Hash, ValidationError};
+use futures_util::future::join_all;
+use superblock_chain::{BlockReference, ChainState, ChainView, Hash, StateSummary};
 use superblock_store::{Block, StoreView};
 
 use crate::{
+    blocking::run_blocking,
     chain_service::contains_block,
-    peer::protocol::{Announcement, HeaderBatch},
+    peer::{
+        Violation,
+        protocol::{Announcement, HeaderBatch},
+    },
 };
 
 /// Headers that await their validation.
@@ -17,6 +25,14 @@ pub(super) struct PendingBatch {
     pub source_id: Option<u64>,
     /// Their hashes, if they have been validated before.
     pub hashes: Vec<Hash>,
+    /// The unverified state before them.
+    pub summary: Option<Box<StateSummary>>,
+}
+
+impl PendingBatch {
+    pub fn new(batch: HeaderBatch, source_id: Option<u64>) -> Self {
+        Self { batch, source_id, hashes: Vec::new(), summary: None }
+    }
 }
 
 /// Valid headers, as blocks without transactions.
@@ -29,7 +45,7 @@ pub(super) struct ValidatedBatch {
 }
 
 /// The error is `None` if the headers may be valid on another chain.
-pub(super) type ValidationResult = Result<ValidatedBatch, Option<ValidationError>>;
+pub(super) type ValidationResult = Result<ValidatedBatch, Option<Violation>>;
 
 /// The batches after the tip of `state`.
 pub(super) struct ValidationJob {
@@ -39,6 +55,37 @@ pub(super) struct ValidationJob {
 }
 
 impl ValidationJob {
+    /// Like [`Self::validate_batches`], with a thread for each lane, however many cores there are. A download thereby
+    /// outweighs the one thread per core that serves wallets.
+    pub async fn validate_lanes(self) -> Vec<ValidationResult> {
+        let lanes = Vec::from_iter(self.batches.chunk_by(|_, next| next.summary.is_none()));
+        let start_lane = |(index, lane): (usize, &&[Arc<PendingBatch>])| {
+            let PendingBatch { batch, summary, .. } = &*lane[0];
+            let state = summary.as_ref().filter(|_| index > 0).map_or_else(
+                || Some(self.state.clone()),
+                |summary| {
+                    ChainState::from_summary(self.state.consensus().clone(), batch.parent_height, summary)
+                },
+            );
+            let job = state.map(|state| Self { state, batches: lane.to_vec(), ..self });
+            run_blocking(|| job.map_or_else(Vec::new, Self::validate_batches))
+        };
+        let mut results = Vec::<ValidationResult>::new();
+        for (lane, lane_results) in lanes.iter().zip(join_all(lanes.iter().enumerate().map(start_lane)).await)
+        {
+            let PendingBatch { batch, summary, .. } = &*lane[0];
+            match results.last() {
+                Some(Err(_)) => break,
+                Some(Ok(previous)) if summary.as_deref() != Some(&previous.state.to_summary()) => {
+                    let violation = Violation::WrongSummary { height: batch.parent_height };
+                    results.push(Err((previous.state.tip().hash == batch.parent_hash).then_some(violation)));
+                }
+                _ => results.extend(lane_results),
+            }
+        }
+        results
+    }
+
     /// Returns the results up to the first error.
     pub fn validate_batches(mut self) -> Vec<ValidationResult> {
         let mut results = Vec::new();
@@ -72,9 +119,9 @@ fn validate_batch(
         let expected_hash = (index + 1 == batch.headers.len()).then_some(batch.last_hash);
         let connected = match hashes.get(index) {
             Some(hash) => state.reconnect_header(header, *hash),
-            None => {
-                state.connect_header(header, expected_hash).map_err(|error| has_parent.then_some(error))?
-            }
+            None => state
+                .connect_header(header, expected_hash)
+                .map_err(|error| has_parent.then_some(error.into()))?,
         };
         blocks.push(Block { connected, transactions: Vec::new() });
     }
@@ -96,7 +143,7 @@ pub(super) struct AnnouncedBranch {
 pub(super) fn validate_announcement(
     view: &StoreView,
     announcement: &Announcement,
-) -> Result<Option<AnnouncedBranch>, ValidationError> {
+) -> Result<Option<AnnouncedBranch>, Violation> {
     let mut unknown = announcement.recent.clone();
     if unknown.last_hash != announcement.tip.hash
         || !contains_block(view, unknown.parent_height, unknown.parent_hash)

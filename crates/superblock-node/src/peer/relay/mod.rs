@@ -51,7 +51,7 @@ pub(crate) struct RelayState {
     /// The peers with the lowest of these random numbers are selected.
     selection_order: u64,
     /// False for a node of 0.4.0, which requests every list of ids.
-    accepts_updates: AtomicBool,
+    pub(super) accepts_updates: AtomicBool,
     is_selected: AtomicBool,
     is_selected_by_peer: AtomicBool,
     /// Wakes the connection's [`PoolFeed`].

@@ -115,7 +115,7 @@ impl Table {
         }
         let branch = match validate_announcement(&context.view, &peer.announcement) {
             Ok(branch) => branch,
-            Err(error) => return context.ban_peer(peer_id, error.into()),
+            Err(error) => return context.ban_peer(peer_id, error),
         };
         if let Some(AnnouncedBranch { fork_state, blocks }) = &branch {
             context.check_claim(peer_id, blocks.last().copied().unwrap_or(fork_state.tip().to_reference()));

@@ -28,7 +28,8 @@ use crate::{
 const COMMIT_INTERVAL: Duration = Duration::from_secs(2);
 const COMMIT_BLOCK_COUNT: u64 = 1 << 18;
 /// The most batches in one job.
-const JOB_LENGTH: usize = 16;
+const VALIDATION_LENGTH: usize = 48;
+const WRITE_LENGTH: usize = 16;
 
 /// The first block of a chain that is too far in the future.
 pub(super) struct Deferral {
@@ -235,11 +236,7 @@ impl Download {
                 .and_then(|id| peers.get(&id))
                 .filter(|leader| leader.announcement.tip == self.goal);
             let batch = leader.and_then(|leader| slice_announcement(&leader.announcement, height));
-            let batch = batch.map(|batch| PendingBatch {
-                batch,
-                source_id: self.sources.leader_id,
-                hashes: Vec::new(),
-            });
+            let batch = batch.map(|batch| PendingBatch::new(batch, self.sources.leader_id));
             // Without a hash, the range needs no further round trip, and a leader can serve it after a reorg.
             self.headers.push_range(self.goal.height, None, batch);
         }
@@ -250,7 +247,8 @@ impl Download {
         let block_limit = (self.memory_limit as usize / size_of::<Block>()).max(1);
         let batch_count =
             block_limit.saturating_sub(self.blocks.count_blocks()).div_ceil(BATCH_LENGTH as usize);
-        let batches = Vec::from_iter(self.headers.list_ready_batches().take(batch_count.min(JOB_LENGTH)));
+        let batches =
+            Vec::from_iter(self.headers.list_ready_batches().take(batch_count.min(VALIDATION_LENGTH)));
         let header_count: usize = batches.iter().map(|pending| pending.batch.headers.len()).sum();
         if header_count == 0 {
             return false;
@@ -280,7 +278,7 @@ impl Download {
                     if self.is_repair() {
                         self.remove_source(&context.peers, source_id);
                     }
-                    return error.into_iter().for_each(|error| context.ban_peer(source_id, error.into()));
+                    return error.into_iter().for_each(|error| context.ban_peer(source_id, error));
                 }
             };
             let (last_hash, source_id) = (pending.batch.last_hash, pending.source_id);
@@ -372,7 +370,7 @@ impl Download {
         let is_outbound = self.sources.has_outbound_member(&context.peers);
         let segment_count = (self.staged_tip.height - self.base.height) / COMMIT_BLOCK_COUNT + 1;
         while !self.is_ending
-            && chunks.len() < JOB_LENGTH
+            && chunks.len() < WRITE_LENGTH
             && let Some(blocks) =
                 self.blocks.take_complete_blocks(self.base.height + segment_count * COMMIT_BLOCK_COUNT)
         {

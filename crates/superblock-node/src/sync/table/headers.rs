@@ -10,7 +10,7 @@ use superblock_chain::{BlockReference, ChainState, CompactHeader, Hash};
 use superblock_store::Block;
 
 use crate::{
-    peer::protocol::{HeaderBatch, HeaderRange, MAXIMUM_BATCH_LENGTH, MAXIMUM_HASH_COUNT},
+    peer::protocol::{HeaderRange, MAXIMUM_BATCH_LENGTH, MAXIMUM_HASH_COUNT},
     sync::validate::{PendingBatch, ValidatedBatch},
 };
 
@@ -109,13 +109,14 @@ impl HeaderQueue {
         }
     }
 
-    /// Returns whether `batch` was still missing.
-    pub fn insert_batch(&mut self, range: HeaderRange, batch: HeaderBatch, source_id: u64) -> bool {
+    /// Returns whether `pending` was still missing.
+    pub fn insert_batch(&mut self, range: HeaderRange, pending: PendingBatch) -> bool {
+        let batch = &pending.batch;
         let root_count = batch.headers.iter().filter(|header| header.payload_root != Hash::ZERO).count();
         self.header_byte_count =
             EMPTY_HEADER_BYTES + (root_count * size_of::<Hash>() / batch.headers.len()) as u64;
-        let batch = PendingBatch { batch, source_id: Some(source_id), hashes: Vec::new() };
-        self.find_missing_entry(range).map(|entry| entry.batch = Some(Arc::new(batch))).is_some()
+
+        self.find_missing_entry(range).map(|entry| entry.batch = Some(Arc::new(pending))).is_some()
     }
 
     /// Splits the next range, unless it has only one header.
@@ -176,7 +177,12 @@ impl HeaderQueue {
         entry.range.last_hash = Some(pending.batch.last_hash);
         entry.batch = ((tip.height - first_height) * HELD_HEADER_BYTES <= held_byte_limit).then(|| {
             let hashes = blocks.iter().map(|block| block.connected.record.hash).collect();
-            Arc::new(PendingBatch { batch: pending.batch.clone(), source_id: pending.source_id, hashes })
+            Arc::new(PendingBatch {
+                batch: pending.batch.clone(),
+                hashes,
+                summary: pending.summary.clone(),
+                ..*pending
+            })
         });
         self.held_count += 1;
         if let Some(state) = self.first_state.take_if(|_| tip.height <= self.proven_tip.height) {

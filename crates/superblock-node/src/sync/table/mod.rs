@@ -56,6 +56,7 @@ pub(super) struct RequestTag {
     download_id: Option<DownloadId>,
     index: u64,
     time: Instant,
+    weight: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +122,9 @@ struct PeerState {
     /// The moving average of its response times, and the least.
     latency: Duration,
     round_trip: Duration,
-    pending_count: usize,
+    /// Whether it accepts the requests that 0.4.0 does not.
+    has_marker: bool,
+    pending_weight: u32,
     /// The connection's bytes that are recorded, and their limit until the next response.
     byte_count: u64,
     byte_limit: u64,
@@ -181,8 +184,9 @@ impl Context {
         download_id: Option<DownloadId>,
         request: PeerRequest,
     ) -> u64 {
-        self.get_peer_mut(peer_id).pending_count += 1;
-        let tag = RequestTag { peer_id, download_id, index: self.take_id(), time: self.now };
+        let weight = request.get_weight(self.peers[&peer_id].has_marker);
+        self.get_peer_mut(peer_id).pending_weight += weight;
+        let tag = RequestTag { peer_id, download_id, index: self.take_id(), time: self.now, weight };
         self.actions.push(Action::Send { tag, request });
         tag.index
     }
@@ -243,7 +247,8 @@ impl Table {
             announcement,
             latency,
             round_trip: latency,
-            pending_count: 0,
+            has_marker: false,
+            pending_weight: 0,
             byte_count: 0,
             byte_limit: 0,
             download_id: None,
@@ -261,6 +266,10 @@ impl Table {
         }
     }
 
+    pub fn record_marker(&mut self, peer_id: PeerId) {
+        self.context.peers.entry(peer_id).and_modify(|peer| peer.has_marker = true);
+    }
+
     pub fn record_disconnection(&mut self, peer_id: PeerId) {
         for download in self.downloads.values_mut() {
             download.remove_source(&self.context.peers, peer_id);
@@ -276,7 +285,7 @@ impl Table {
         let byte_count = total_count
             .min(peer.byte_limit)
             .saturating_sub(std::mem::replace(&mut peer.byte_count, total_count));
-        if peer.pending_count == 0 {
+        if peer.pending_weight == 0 {
             return peer.byte_limit = total_count + MAXIMUM_MESSAGE_BYTES as u64;
         }
         for download in self.downloads.values_mut() {
@@ -293,8 +302,8 @@ impl Table {
             let duration = context.now - tag.time;
             peer.latency = (3 * peer.latency + duration) / 4;
             peer.round_trip = peer.round_trip.min(duration);
-            (peer.pending_count, peer.byte_limit) =
-                (peer.pending_count - 1, peer.byte_count + MAXIMUM_MESSAGE_BYTES as u64);
+            (peer.pending_weight, peer.byte_limit) =
+                (peer.pending_weight - tag.weight, peer.byte_count + MAXIMUM_MESSAGE_BYTES as u64);
             if let Some(questions) = peer.comparison.take_if(|_| tag.download_id.is_none()) {
                 let hashes = if let PeerResponse::Hashes(hashes) = response { hashes } else { Vec::new() };
                 let matches =
@@ -368,11 +377,7 @@ impl Table {
             Download::new(id, plan.state, goal, Sources::new(plan.leader_id, true), self.context.now);
         repair.stored_bodies = Some(plan.stored_bodies);
         for (last_height, batch) in plan.ranges {
-            repair.headers.push_range(
-                last_height,
-                None,
-                batch.map(|batch| PendingBatch { batch, source_id: None, hashes: Vec::new() }),
-            );
+            repair.headers.push_range(last_height, None, batch.map(|batch| PendingBatch::new(batch, None)));
         }
         let sources =
             self.context.peers.iter().filter(|(id, peer)| peer.is_outbound || plan.inbound_ids.contains(id));

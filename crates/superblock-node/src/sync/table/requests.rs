@@ -7,10 +7,16 @@ use super::{
     Context, PeerId, Peers,
     blocks::count_body_bytes,
     download::Download,
+    headers::BATCH_LENGTH,
     sources::{RESPONSE_LIMIT, SentRequest},
 };
-use crate::peer::protocol::{PeerRequest, PeerResponse};
+use crate::{
+    peer::protocol::{PeerRequest, PeerResponse},
+    sync::validate::PendingBatch,
+};
 
+/// The batches of a lane, whose summary adds about 2% to their bytes.
+const LANE_LENGTH: u64 = 6;
 /// While so many requests for bodies are in flight, a further one waits until it can fill a response.
 const PARTIAL_REQUEST_COUNT: usize = 6;
 
@@ -84,7 +90,17 @@ impl Download {
                 context.now,
             );
             self.set_requested(&request, true);
-            let index = context.send_request(peer_id, Some(self.id), request.clone());
+            let wire_request = match request {
+                PeerRequest::Headers(range)
+                    if context.peers[&peer_id].has_marker
+                        && range.last_height % (LANE_LENGTH * BATCH_LENGTH)
+                            < range.last_height - range.parent_height =>
+                {
+                    PeerRequest::SummarizedHeaders(range)
+                }
+                _ => request.clone(),
+            };
+            let index = context.send_request(peer_id, Some(self.id), wire_request);
             let (time, initial_byte_count) = (context.now, self.pacer.received_byte_count);
             self.sources.requests.push(SentRequest {
                 index,
@@ -148,6 +164,10 @@ impl Download {
         if !sent.is_abandoned {
             self.set_requested(&sent.request, false);
         }
+        let (response, summary) = match response {
+            PeerResponse::SummarizedHeaders(batch, summary) => (PeerResponse::Headers(batch), Some(summary)),
+            response => (response, None),
+        };
         let byte_count = self.pacer.received_byte_count - sent.initial_byte_count;
         if matches!(response, PeerResponse::Headers(_) | PeerResponse::Bodies(_)) {
             self.pacer.record_sample(byte_count, duration, &mut context.minimum_rate);
@@ -167,7 +187,8 @@ impl Download {
             }
             (PeerRequest::Headers(range), PeerResponse::Headers(batch)) => {
                 self.sources.record_transfer(&context.peers, &sent, sent.expected_byte_count, context.now);
-                self.headers.insert_batch(*range, batch, peer_id)
+                self.headers
+                    .insert_batch(*range, PendingBatch { summary, ..PendingBatch::new(batch, Some(peer_id)) })
             }
             (PeerRequest::Bodies(request), PeerResponse::Bodies(bodies)) => {
                 if let Err(error) =

@@ -9,7 +9,7 @@ use superblock_chain::payload::MAXIMUM_PAYLOAD_BYTES;
 use tokio::time::Instant;
 
 use super::{PeerId, Peers};
-use crate::peer::protocol::{MAXIMUM_PENDING_REQUESTS, PeerRequest};
+use crate::peer::protocol::{MAXIMUM_PENDING_WEIGHT, PeerRequest};
 
 pub(super) const RESPONSE_LIMIT: u64 = MAXIMUM_PAYLOAD_BYTES as u64;
 /// The least by which an inbound source must be faster than an outbound one to get a request.
@@ -132,7 +132,7 @@ impl Sources {
             let estimate_duration = |byte_count| {
                 source.sample_duration.mul_f64(byte_count as f64 / source.sample_byte_count.max(1) as f64)
             };
-            let is_busy = peer.pending_count >= MAXIMUM_PENDING_REQUESTS
+            let is_busy = peer.pending_weight + request.get_weight(peer.has_marker) > MAXIMUM_PENDING_WEIGHT
                 || queued_byte_count > MAXIMUM_QUEUE_FACTOR * source.sample_byte_count
                 || estimate_duration(queued_byte_count) > MAXIMUM_QUEUE_DURATION;
             let waiting_time = self

@@ -5,10 +5,7 @@ use superblock_chain::{ChainView, MemoryChain, payload::MAXIMUM_PAYLOAD_BYTES};
 use super::*;
 use crate::{
     memory_network::{create_genesis, mine_blocks},
-    peer::{
-        protocol::{MAXIMUM_PENDING_REQUESTS, SyncStatus},
-        respond_from_chain,
-    },
+    peer::{protocol::SyncStatus, respond_from_chain},
 };
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -123,7 +120,7 @@ fn slow_disk_bounds_the_memory_of_a_download() {
         let block_byte_count = (download.blocks.count_blocks() * size_of::<Block>()) as u64;
         let byte_count = block_byte_count.max(download.blocks.body_byte_count);
         assert!(byte_count.abs_diff(INBOUND_MEMORY_LIMIT) < 1 << 20, "byte_count is {byte_count}");
-        assert!((2..=MAXIMUM_PENDING_REQUESTS).contains(&highest_count), "highest_count is {highest_count}");
+        assert!((2..=16).contains(&highest_count), "highest_count is {highest_count}");
     }
 }
 
