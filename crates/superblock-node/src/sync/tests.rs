@@ -10,17 +10,25 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use superblock_chain::{ChainView, MemoryChain, payload::MAXIMUM_PAYLOAD_BYTES};
+use superblock_chain::{
+    ChainState, ChainView, Hash, MemoryChain, StateSummary, payload::MAXIMUM_PAYLOAD_BYTES,
+};
+use superblock_testkit::branch::read_blocks;
+use superblock_wire::{decode, encode};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
 };
 
-use super::repair::repair_segments;
+use super::{
+    repair::repair_segments,
+    validate::{PendingBatch, ValidationJob},
+};
 use crate::{
     memory_network::{MemoryLink, MemoryNode, MockPeer, UNLIMITED_RATE, create_genesis, mine_blocks},
     peer::{
-        protocol::{HeaderRange, PeerRequest, PeerResponse},
+        Violation,
+        protocol::{HeaderBatch, HeaderRange, PeerRequest, PeerResponse},
         respond_from_chain,
     },
 };
@@ -355,4 +363,40 @@ async fn repair_is_pipelined_and_survives_sources_of_another_chain() {
         assert_eq!(node.context.chain.store.view().verify_chain(|_| {}).defects, []);
         assert_byte_ratio(&node, count_header_bytes(60_000) + 20 * FULL, byte_ratio);
     }
+}
+
+#[tokio::test]
+async fn lane_counts_only_if_the_previous_one_ends_in_its_state() {
+    let (genesis, mut true_blocks) = (create_genesis(100), Vec::new());
+    let chain = mine_blocks(&genesis, 50, 0);
+    let true_summary = chain.state().to_summary();
+    let (timestamp, work, lists): (u64, u128, (Vec<(Hash, u64)>, Vec<Hash>)) =
+        decode(&encode(&true_summary)).unwrap();
+    let inflated_summary: StateSummary = decode(&encode(&(timestamp, 2 * work, lists))).unwrap();
+    let other_summary = mine_blocks(&genesis, 50, 8).state().to_summary();
+    for (summary, expected_error) in [
+        (true_summary, None),
+        (inflated_summary, Some(Some(Violation::WrongSummary { height: 50 }))),
+        (other_summary, Some(None)),
+    ] {
+        let mut state = ChainState::from_summary(chain.consensus().clone(), 50, &summary).unwrap();
+        let parent_hash = state.tip().hash;
+        let blocks =
+            Vec::from_iter((1..=50).map(|index| state.mine_block(timestamp + 60 * index, Hash::ZERO)));
+        let headers = blocks.iter().map(|block| block.record.to_compact_header()).collect();
+        let batch = HeaderBatch { parent_height: 50, parent_hash, last_hash: state.tip().hash, headers };
+        let batches = [
+            PendingBatch::new(HeaderBatch::read(&chain, 0, 50).unwrap(), None),
+            PendingBatch { summary: Some(Box::new(summary)), ..PendingBatch::new(batch, None) },
+        ];
+        let job = ValidationJob {
+            state: genesis.state().clone(),
+            batches: batches.map(Arc::new).into(),
+            latest_timestamp: u64::MAX,
+        };
+        let result = job.validate_lanes().await.remove(1);
+        assert_eq!(result.as_ref().err(), expected_error.as_ref());
+        true_blocks.extend(result.into_iter().flat_map(|validated| validated.blocks));
+    }
+    assert_eq!(true_blocks, read_blocks(&mine_blocks(&chain, 50, 0), 50).unwrap());
 }
