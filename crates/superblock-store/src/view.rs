@@ -142,6 +142,11 @@ impl StoreView {
         self.find_segment(height).is_some_and(|segment| segment.get_damage().is_some())
     }
 
+    /// Returns whether `height` is in a segment whose file was missing when the store was opened.
+    pub fn is_in_missing_segment(&self, height: u64) -> bool {
+        self.find_segment(height).is_some_and(|segment| segment.get_modification_time().is_none())
+    }
+
     /// Returns the heights of the sealed segment that holds `height`, or `None` above the last one.
     pub fn find_segment_heights(&self, height: u64) -> Option<Range<u64>> {
         self.find_segment(height).map(|segment| segment.descriptor.heights())

@@ -48,9 +48,9 @@ fn plan_repair(
         view.find_segment_last_hash(last_height).ok_or(StoreError::NotSealed { height: last_height })?;
     let state = view.load_parent_state(first_height)?;
     let (mut ranges, mut stored_bodies) = (Vec::<(u64, Option<HeaderBatch>)>::new(), Vec::new());
-    let mut parent_height = state.tip().header.height;
+    let (mut parent_height, has_file) = (state.tip().header.height, !view.is_in_missing_segment(last_height));
     for height in parent_height + 1..=last_height {
-        let record = view.read_record(height).ok();
+        let record = has_file.then(|| view.read_record(height).ok()).flatten();
         if let Some(root) = record.map(|record| record.payload_root).filter(|root| *root != Hash::ZERO)
             && view.read_transactions(height).is_ok_and(|body| check_payload(&body, root).is_ok())
         {
