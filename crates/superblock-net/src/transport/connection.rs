@@ -56,6 +56,11 @@ impl<S: AsyncRead> MessageReader<S> {
         &self.frame_reader.counter
     }
 
+    /// Makes each read ask for `length` bytes. Linux can fail to grow the receive window of a stream that is read frame by frame.
+    pub fn set_expected_length(&mut self, length: usize) {
+        self.frame_reader.expected_length = length;
+    }
+
     /// Returns the next message. One longer than `length_limit` fails as soon as its length prefix
     /// arrives. Cancel safe: a partly read frame is kept for the next call.
     pub async fn read_message(&mut self, length_limit: usize) -> Result<Vec<u8>, TransportError> {

@@ -90,7 +90,12 @@ impl<S: AsyncRead + AsyncWrite> FramedStream<S> {
     pub(super) fn new(stream: S, counter: ByteCounter) -> Self {
         let (read_half, write_half) = tokio::io::split(stream);
         Self {
-            reader: FrameReader { stream: read_half, buffer: Vec::new(), counter: counter.clone() },
+            reader: FrameReader {
+                stream: read_half,
+                buffer: Vec::new(),
+                expected_length: 0,
+                counter: counter.clone(),
+            },
             writer: FrameWriter { stream: write_half, counter },
         }
     }
@@ -100,6 +105,8 @@ pub(super) struct FrameReader<S> {
     pub(super) stream: ReadHalf<S>,
     /// Bytes that were read but not yet returned.
     pub(super) buffer: Vec<u8>,
+    /// The bytes that one read asks for, if more than it needs.
+    pub(super) expected_length: usize,
     pub(super) counter: ByteCounter,
 }
 
@@ -142,7 +149,8 @@ impl<S: AsyncRead> FrameReader<S> {
 
     async fn fill_buffer(&mut self, length: usize) -> Result<(), TransportError> {
         while self.buffer.len() < length {
-            self.buffer.reserve_exact(length.max(READ_AHEAD_LENGTH) - self.buffer.len());
+            self.buffer
+                .reserve_exact(length.max(READ_AHEAD_LENGTH).max(self.expected_length) - self.buffer.len());
             match self.stream.read_buf(&mut self.buffer).await? {
                 0 => return Err(TransportError::Closed),
                 byte_count => self.counter.record_received(byte_count),

@@ -170,7 +170,13 @@ impl<S: AsyncRead> LinkReader<S> {
         loop {
             let fragment = self.reader.read_message(FRAGMENT_LENGTH).await?;
             buffer.append_fragment(&fragment)?;
-            record_fragment(buffer.bytes.first() == Some(&RESPONSE_TAG));
+            let is_response = buffer.bytes.first() == Some(&RESPONSE_TAG);
+            record_fragment(is_response);
+            self.reader.set_expected_length(if is_response && fragment.len() == FRAGMENT_LENGTH {
+                length_limit
+            } else {
+                0
+            });
             if fragment.len() < FRAGMENT_LENGTH {
                 return Ok(buffer.decode_message()?);
             }

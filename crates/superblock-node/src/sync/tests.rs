@@ -370,9 +370,9 @@ async fn lane_counts_only_if_the_previous_one_ends_in_its_state() {
     let (genesis, mut true_blocks) = (create_genesis(100), Vec::new());
     let chain = mine_blocks(&genesis, 50, 0);
     let true_summary = chain.state().to_summary();
-    let (timestamp, work, lists): (u64, u128, (Vec<(Hash, u64)>, Vec<Hash>)) =
+    let (timestamp, work, interlink, peaks): (u64, u128, Vec<(Hash, u64)>, Vec<Hash>) =
         decode(&encode(&true_summary)).unwrap();
-    let inflated_summary: StateSummary = decode(&encode(&(timestamp, 2 * work, lists))).unwrap();
+    let inflated_summary: StateSummary = decode(&encode(&(timestamp, 2 * work, interlink, peaks))).unwrap();
     let other_summary = mine_blocks(&genesis, 50, 8).state().to_summary();
     for (summary, expected_error) in [
         (true_summary, None),
