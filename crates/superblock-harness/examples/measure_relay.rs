@@ -24,8 +24,8 @@ use superblock_wire::{
 };
 
 const NAMED_PEER_COUNT: usize = 7;
-/// The time in which the probes open every link.
-const WARMUP_DURATION: Duration = Duration::from_secs(6);
+/// The time in which the probes register every address, and the idle links close.
+const WARMUP_DURATION: Duration = Duration::from_secs(10);
 /// A cookie outlives the run.
 const RUN_DURATION: Duration = Duration::from_secs(10);
 
