@@ -42,7 +42,10 @@ A staller could then block a phone with a claim that every monitor discards as f
 All first profiles were on loopback, where a wallet never queries the routing table. With other addresses it opens a socket for each machine,
 and two for each connection in 100 ms. Two collapsing runs at 720 calls/s took 0.80 cores without the cache and 0.64 with it; their schedulers differed too.
 
-Together, and with the client's new scheduler, a sync at 2,500/s on six cores takes 1,358, 1,347 and 1,336 µs, against 1,793, 1,707 and 1,591 µs at 0602fdc7.
+On an idle machine, at 3,500 syncs/s on eight cores and on loopback, four alternating runs gave 1,552 to 1,605 µs at 0602fdc7 and 1,362 to 1,450 µs at 3f52c2b8.
+The 99th percentile of the lag rose from 1.1 ms to 3.2–4.2 ms, presumably because a new phone now waits for its own thread.
+
+On a busy host, and with the client's new scheduler, a sync at 2,500/s on six cores takes 1,358, 1,347 and 1,336 µs, against 1,793, 1,707 and 1,591 µs at 0602fdc7.
 That is still 2.4 times the roofline of a phone, and more for the generator, whose cache saves some signatures.
 
 The profile of a sync is flat. Hashes have 14%, the allocator 10%, signatures 9% to 21%, the difficulty 7% and the kernel 15%.
