@@ -151,6 +151,20 @@ async fn transaction_is_only_announced_if_it_is_old_long_or_from_that_peer() {
     assert_announced(RelayPeer::connect(&node, &chain).await.1, &old);
 }
 
+/// The marker takes half a round trip, in which the node treats the peer as one of 0.4.0.
+#[tokio::test]
+async fn transaction_that_precedes_the_marker_of_a_peer_is_announced_to_it() {
+    let (chain, transaction) = (create_chain(10, 0), build_payment(0, 256));
+    let node = start_node(&chain).await;
+    let mut peer = RelayPeer(ScriptedPeer::new(&chain).connect(node.address()).await);
+    submit_transaction(&node, &transaction);
+    let is_sequence = |message: &_| matches!(*message, Message::PoolSequence(it) if it > POOL_UPDATE_MARKER);
+    peer.find_message(|message| is_sequence(&message).then_some(())).await;
+    peer.write_message(Message::PoolSequence(POOL_UPDATE_MARKER)).await;
+    let update = peer.find_message(select_update).await;
+    assert_eq!(update.offers, [(RankClass::default(), compute_short_id(&transaction))]);
+}
+
 #[tokio::test]
 async fn peer_that_lacks_several_blocks_gets_no_pushed_transaction() {
     let chain = create_chain(10, 2);

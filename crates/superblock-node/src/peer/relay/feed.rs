@@ -86,6 +86,10 @@ impl<'a> PoolFeed<'a> {
     /// Unless `is_due`, returns an update only if a push link has news for the peer, or the selection has changed.
     fn build_update(&mut self, node: &NodeHandle, is_due: bool) -> Option<PoolUpdate> {
         let (relay, is_first) = (&self.peer.relay, self.sent_selection.is_none());
+        if is_first {
+            // The peer has ignored each `PoolSequence` that was sent before its marker arrived.
+            self.sent_sequence = 0;
+        }
         if is_due || is_first {
             select_push_links(node.list_connections());
         }
