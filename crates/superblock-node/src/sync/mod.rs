@@ -1,6 +1,8 @@
 //! Follows peers' chains and repairs the stored one. One task runs all downloads, as [`table`] decides.
 
 mod driver;
+#[cfg(test)]
+mod fault_tests;
 mod future_chains;
 mod maintenance;
 mod repair;
