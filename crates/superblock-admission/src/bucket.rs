@@ -79,6 +79,8 @@ pub(crate) struct Bucket {
     refill_time: f64,
     /// The highest threshold that recent sessions have needed.
     recent_threshold: f64,
+    /// During a ramp, the level could not rise to a heavy source's threshold in time.
+    ignores_usage: bool,
 }
 
 impl Bucket {
@@ -103,15 +105,33 @@ impl Bucket {
         self.share_levels.iter_mut().for_each(|level| *level = level.min(limit));
     }
 
+    /// Leaves tokens for one burst, and treats all sources alike.
+    pub fn suspend_penalties(&mut self) {
+        (self.level, self.share_levels, self.ignores_usage) = (BURST_UNITS, Default::default(), true);
+    }
+
+    pub fn restore_penalties(&mut self) {
+        (self.level, self.ignores_usage) = (self.level + self.recent_threshold, false);
+    }
+
+    fn get_penalty(&self, usage: Usage) -> f64 {
+        if self.ignores_usage { 0.0 } else { compute_penalty(usage) }
+    }
+
     /// Fills the bucket. It stands for an open gate.
     pub fn fill_tokens(&mut self) {
+        self.ignores_usage = false;
         (self.level, self.share_levels) = (HIGHEST_LEVEL, [HIGHEST_LEVEL; Class::ALL.len()]);
         self.share_levels[Class::Arrival as usize] = 0.0;
     }
 
+    pub fn fill_legacy_share(&mut self) {
+        self.share_levels[Class::Legacy as usize] = HIGHEST_LEVEL;
+    }
+
     /// Returns the packets that new arrivals of a source with `usage` could take now.
     pub fn count_spare_packets(&self, usage: Usage) -> f64 {
-        (self.level - compute_penalty(usage)) * self.get_unit()
+        (self.level - self.get_penalty(usage)) * self.get_unit()
     }
 
     /// Returns whether the due tickets leave tokens for new arrivals.
@@ -121,8 +141,8 @@ impl Bucket {
 
     /// Returns whether a session may start, and if so takes its first `packet_count` tokens.
     pub fn admit_session(&mut self, class: Class, usage: Usage, packet_count: f64) -> bool {
-        let (penalty, unit_count) = (compute_penalty(usage), packet_count / self.get_unit());
-        self.recent_threshold += (penalty - self.recent_threshold) / 8.0;
+        let (penalty, unit_count) = (self.get_penalty(usage), packet_count / self.get_unit());
+        self.recent_threshold += (compute_penalty(usage) - self.recent_threshold) / 8.0;
         if self.level < class.get_threshold() + penalty {
             let share_level = &mut self.share_levels[class as usize];
             if *share_level <= penalty {

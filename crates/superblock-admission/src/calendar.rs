@@ -1,8 +1,10 @@
-//! The due times of tickets. It has one end time for each queue, and nothing for each wallet.
+//! The due times of tickets. It has an end time for each queue and a count for each slot, and nothing for each wallet.
+
+use std::collections::VecDeque;
 
 use superblock_wire::datagram::MAXIMUM_WAIT;
 
-use crate::tables::Usage;
+use crate::{controller::Mean, tables::Usage};
 
 /// A source that asks for more than this part of the capacity books in [`Queue::Dominant`].
 const DOMINANT_SHARE: f64 = 0.25;
@@ -14,8 +16,9 @@ const LOW_ATTENDANCE: f64 = 0.4;
 const SHRINK_SECONDS: f64 = 0.5;
 /// The first part of the calendar stays, so that new bookings are paced until their holders raise the attendance.
 const KEPT_SECONDS: f64 = 1.0;
+const SLOT_SECONDS: f64 = 0.25;
 /// The attendance is a mean over about this time, and at least over [`ATTENDANCE_PACKETS`].
-const ATTENDANCE_SECONDS: f64 = 1.0;
+const ATTENDANCE_SECONDS: f64 = 0.7;
 const ATTENDANCE_PACKETS: f64 = 200.0;
 
 /// The bookings of one queue lengthen no wait of an earlier one, so a source that hoards tickets delays only its like.
@@ -42,10 +45,13 @@ impl Queue {
 pub(crate) struct Calendar {
     /// By queue.
     end_times: [f64; 4],
-    /// The packets of the tickets that have been presented since the last update.
+    /// The booked packets that are due in each [`SLOT_SECONDS`], from the slot with `first_index` on.
+    slots: VecDeque<f64>,
+    first_index: u64,
+    /// The packets of the tickets that have been presented since the last slot ended.
     claimed_packet_count: f64,
-    /// The presented tickets' part of the capacity.
-    attendance: f64,
+    /// The presented part of the booked packets.
+    attendance: Mean,
 }
 
 impl Calendar {
@@ -67,26 +73,53 @@ impl Calendar {
         };
         self.end_times[index] =
             now + MAXIMUM_WAIT.as_secs_f64().min(wait + packet_count / (share * capacity));
+        if self.slots.is_empty() {
+            self.first_index = convert_to_slot(now);
+        }
+        // The tickets are spread over the second after the end of the queue.
+        let slot_index =
+            convert_to_slot(now + wait + wait.min(1.0) / 2.0).saturating_sub(self.first_index) as usize;
+        self.slots.resize(self.slots.len().max(slot_index + 1), 0.0);
+        self.slots[slot_index] += packet_count;
         wait
+    }
+
+    pub fn limit_waits(&mut self, now: f64, limit: f64) {
+        self.end_times.iter_mut().for_each(|time| *time = time.min(now + limit));
     }
 
     pub fn record_due_ticket(&mut self, packet_count: f64) {
         self.claimed_packet_count += packet_count;
     }
 
-    /// Shortens the waits if the holders of tickets do not return. `duration` has passed since the last call.
-    pub fn update_attendance(&mut self, now: f64, duration: f64, capacity: f64, has_spare_tokens: bool) {
-        let attendance = std::mem::take(&mut self.claimed_packet_count) / (capacity * duration);
-        if self.get_longest_wait(now) == 0.0 {
-            return self.attendance = 1.0;
+    /// Shortens the waits if the holders of tickets do not return and the node `has_room`. `duration` has passed since the last call.
+    pub fn update_attendance(&mut self, now: f64, duration: f64, has_room: bool) {
+        let end_count = convert_to_slot(now).saturating_sub(self.first_index).min(self.slots.len() as u64);
+        if convert_to_slot(now) > std::mem::replace(&mut self.first_index, convert_to_slot(now)) {
+            let booked_count: f64 = self.slots.drain(..end_count as usize).sum();
+            let exponent = (SLOT_SECONDS / ATTENDANCE_SECONDS).min(booked_count / ATTENDANCE_PACKETS);
+            self.attendance.add_samples(
+                std::mem::take(&mut self.claimed_packet_count),
+                booked_count,
+                exponent,
+            );
         }
-        let weight = duration / ATTENDANCE_SECONDS.max(ATTENDANCE_PACKETS / capacity);
-        self.attendance += weight.min(1.0) * (attendance.min(2.0) - self.attendance);
-        if self.attendance < LOW_ATTENDANCE && has_spare_tokens {
+        if has_room
+            && self.attendance.get_weight() > ATTENDANCE_PACKETS / 2.0
+            && self.attendance.get_value() < LOW_ATTENDANCE
+        {
             let (start_time, factor) = (now + KEPT_SECONDS, (-duration / SHRINK_SECONDS).exp());
             self.end_times
                 .iter_mut()
                 .for_each(|time| *time = time.min(start_time + (*time - start_time) * factor));
+            self.slots
+                .iter_mut()
+                .skip((2.0 * KEPT_SECONDS / SLOT_SECONDS) as usize)
+                .for_each(|count| *count *= factor);
         }
     }
+}
+
+fn convert_to_slot(time: f64) -> u64 {
+    (time / SLOT_SECONDS) as u64
 }

@@ -4,12 +4,12 @@
 //! a loss, which shows a link that the node cannot observe. Under congestion the *measured throughput* is the capacity, so the
 //! rate starts from it and follows it. The first rate is thus right at any scale, and traffic that the gate cannot refuse causes no spiral.
 
-use crate::SESSION_PACKETS;
+use crate::{SESSION_PACKETS, ramp::Ramp};
 
 /// A longer delay closes the gate. A block stalls a loaded core for about this long.
 const CONGESTED_DELAY_SECONDS: f64 = 0.1;
 /// The delay at which the rate is the capacity.
-const TARGET_DELAY_SECONDS: f64 = 0.06;
+const TARGET_DELAY_SECONDS: f64 = 0.05;
 /// A longer delay makes the node busy.
 const BUSY_DELAY_SECONDS: f64 = 0.012;
 /// The delay is a mean over about this time.
@@ -17,7 +17,7 @@ const DELAY_SECONDS: f64 = 0.3;
 /// A sample counts as at most this, so a pause of the process is no congestion.
 const MAXIMUM_DELAY_SECONDS: f64 = 0.3;
 /// The rate is set to remove the delay's difference from its target in this time.
-const DRAIN_SECONDS: f64 = 0.8;
+const DRAIN_SECONDS: f64 = 0.6;
 /// A higher part of repeats closes the gate. Links that lose 20% of the packets in each direction cause about 0.3.
 const CONGESTED_LOSS: f64 = 0.36;
 /// A higher part makes the node busy. While the gate is closed, this much above the lowest recent loss is congestion.
@@ -27,6 +27,8 @@ const BASE_LOSS_GROWTH: f64 = 0.005;
 /// The loss is a mean over about this time, and at least over [`LOSS_REQUEST_COUNT`] requests.
 const LOSS_SECONDS: f64 = 1.0;
 const LOSS_REQUEST_COUNT: f64 = 60.0;
+/// The requests a second of light sources from which only those count.
+const LIGHT_REQUEST_RATE: f64 = 4.0;
 /// A wallet reports a loss up to this much later.
 const LOSS_LAG_SECONDS: f64 = 1.5;
 const THROUGHPUT_SECONDS: f64 = 0.5;
@@ -39,8 +41,13 @@ const FAIR_GROWTH_PACKETS: f64 = 0.2 * SESSION_PACKETS;
 const MINIMUM_RATE: f64 = 3.0 * SESSION_PACKETS;
 /// The sessions get this part of the rate, however many hellos and claim requests arrive.
 const MINIMUM_GATED_SHARE: f64 = 0.1;
+/// The sessions' part takes this long to rise to the whole rate. A session causes its last packets a second after its admission.
+const RISE_SECONDS: f64 = 3.0;
 /// The capacity follows a lower rate within about this time.
 const CAPACITY_SECONDS: f64 = 4.0;
+/// The longest waits during a ramp, and after a long growth without congestion.
+const RAMP_WAIT_SECONDS: f64 = 0.3;
+const SEARCH_WAIT_SECONDS: f64 = 2.0;
 /// The gate opens after this time without congestion or a deferral. Wallets of 0.4.0 back off for up to 16 s.
 const LIMIT_SECONDS: f64 = 16.0;
 
@@ -50,10 +57,12 @@ pub(crate) struct Samples {
     pub packet_count: f64,
     /// The part of `packet_count` that took no tokens.
     pub ungated_packet_count: f64,
-    pub request_count: f64,
-    /// The part of `request_count` that followed a loss.
-    pub loss_count: f64,
+    /// For light sources and for heavy ones: the requests that followed a loss, and all requests.
+    pub request_counts: [(f64, f64); 2],
     pub has_deferral: bool,
+    pub has_tickets: bool,
+    /// The packets a second that the hellos have asked for.
+    pub offered_rate: f64,
 }
 
 /// Packets a second.
@@ -77,6 +86,10 @@ impl Mean {
         (self.sum, self.weight) = (factor * self.sum + sum, factor * self.weight + weight);
     }
 
+    pub fn get_weight(self) -> f64 {
+        self.weight
+    }
+
     pub fn get_value(self) -> f64 {
         if self.weight > 0.0 { self.sum / self.weight } else { 0.0 }
     }
@@ -92,6 +105,8 @@ impl Mean {
 struct Limit {
     /// The rate at the target delay.
     rate: f64,
+    /// What follows from `rate` at the current delay.
+    rates: Rates,
     /// Like `rate`, but it falls slowly.
     capacity: f64,
     /// The time since the last congestion in which the node has deferred sessions without a queue.
@@ -100,6 +115,9 @@ struct Limit {
     base_loss: f64,
     /// The highest throughput under congestion.
     peak_throughput: f64,
+    has_had_queue: bool,
+    /// The time for which losses have been reported.
+    congested_seconds: f64,
     /// When a loss last lowered the rate.
     loss_time: f64,
     /// When a session was last deferred, or congestion measured.
@@ -110,10 +128,12 @@ struct Limit {
 pub(crate) struct Controller {
     pub samples: Samples,
     limit: Option<Limit>,
+    ramp: Ramp,
     delay: f64,
     /// Since the last decrease for a loss.
     loss: Mean,
     recent_loss: Mean,
+    light_request_rate: Mean,
     throughput: Mean,
     ungated_rate: Mean,
 }
@@ -121,21 +141,43 @@ pub(crate) struct Controller {
 impl Controller {
     /// Returns `None` while the gate is open.
     pub fn get_rates(&self) -> Option<Rates> {
-        let rate = self.limit?.rate * (1.0 + (TARGET_DELAY_SECONDS - self.delay) / DRAIN_SECONDS);
-        Some(Rates {
-            total: rate,
-            gated: (rate - self.ungated_rate.get_value()).max(MINIMUM_GATED_SHARE * rate),
-        })
+        self.limit
+            .map(|limit| limit.rates)
+            .or(self.ramp.get_rate().map(|rate| Rates { total: rate, gated: rate }))
     }
 
     /// Returns the packets a second that sessions can get once the hellos have ended.
     pub fn get_capacity(&self) -> Option<f64> {
-        self.limit.map(|limit| limit.capacity)
+        self.limit.map(|limit| limit.capacity).or(self.ramp.get_rate())
     }
 
-    /// Returns whether the rate has grown so far without congestion that the capacity is unknown.
-    pub fn is_searching(&self) -> bool {
-        self.limit.is_some_and(|limit| limit.growth_seconds > 5.0 * DOUBLING_SECONDS)
+    /// Returns the longest wait that is reasonable. It is short while no congestion has shown the capacity.
+    pub fn get_wait_limit(&self) -> f64 {
+        match self.limit {
+            None => RAMP_WAIT_SECONDS,
+            Some(limit) if limit.growth_seconds > 5.0 * DOUBLING_SECONDS => SEARCH_WAIT_SECONDS,
+            // Only the node's own delay cannot be forged.
+            Some(limit) if !limit.has_had_queue => SEARCH_WAIT_SECONDS + 4.0 * limit.congested_seconds,
+            Some(_) => f64::INFINITY,
+        }
+    }
+
+    /// Returns whether congestion has closed the gate.
+    pub fn has_limit(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    pub fn is_ramping(&self) -> bool {
+        self.ramp.get_rate().is_some()
+    }
+
+    /// Returns whether a ramp has started, which it does only at an open gate.
+    pub fn start_ramp(&mut self, now: f64) -> bool {
+        let is_open = self.get_rates().is_none();
+        if is_open {
+            self.ramp.start_ramp(now);
+        }
+        is_open
     }
 
     /// Returns whether queues or losses have begun.
@@ -148,6 +190,10 @@ impl Controller {
         self.limit.is_none_or(|limit| now >= limit.loss_time + LOSS_LAG_SECONDS)
     }
 
+    pub fn has_queue(&self) -> bool {
+        self.delay > TARGET_DELAY_SECONDS
+    }
+
     pub fn get_ungated_rate(&self) -> f64 {
         self.ungated_rate.get_value()
     }
@@ -158,11 +204,16 @@ impl Controller {
 
     fn add_samples(&mut self, now: f64, duration: f64, delay: f64, samples: &Samples) {
         self.delay += (duration / DELAY_SECONDS).min(0.25) * (delay.min(MAXIMUM_DELAY_SECONDS) - self.delay);
-        let exponent =
-            (duration / LOSS_SECONDS).min(duration / 8.0 + samples.request_count / LOSS_REQUEST_COUNT);
-        self.recent_loss.add_samples(samples.loss_count, samples.request_count, exponent.max(duration / 3.0));
+        // A few addresses can report any loss, so heavy sources count only where there are hardly any others.
+        let [light_counts, heavy_counts] = samples.request_counts;
+        self.light_request_rate.add_samples(light_counts.1, duration, duration / LOSS_SECONDS);
+        let weight = f64::from(self.light_request_rate.get_value() < LIGHT_REQUEST_RATE);
+        let (loss_count, request_count) =
+            (light_counts.0 + weight * heavy_counts.0, light_counts.1 + weight * heavy_counts.1);
+        let exponent = (duration / LOSS_SECONDS).min(duration / 8.0 + request_count / LOSS_REQUEST_COUNT);
+        self.recent_loss.add_samples(loss_count, request_count, exponent.max(duration / 3.0));
         if self.is_loss_current(now) {
-            self.loss.add_samples(samples.loss_count, samples.request_count, exponent);
+            self.loss.add_samples(loss_count, request_count, exponent);
         }
         if samples.packet_count > 0.0 || self.limit.is_some() {
             let exponent = duration / THROUGHPUT_SECONDS;
@@ -176,22 +227,36 @@ impl Controller {
     /// Takes the samples of the last `duration`, at whose end the node's delay was `delay`. Returns whether there is congestion.
     pub fn update_rate(&mut self, now: f64, duration: f64, delay: f64) -> bool {
         let samples = std::mem::take(&mut self.samples);
+        // A surge leaves no time to tell a queue from a stall.
+        let ends_ramp = self.is_ramping()
+            && samples.has_deferral
+            && delay.min(self.delay + BUSY_DELAY_SECONDS * 4.0) > TARGET_DELAY_SECONDS;
+        if ends_ramp {
+            self.delay = delay.min(MAXIMUM_DELAY_SECONDS);
+            self.throughput.add_samples(0.0, 0.0, 1.0);
+        }
         self.add_samples(now, duration, delay, &samples);
         let (throughput, loss, step) =
             (self.throughput.get_value(), self.loss.get_value(), duration.min(0.25));
         let loss_limit =
             self.limit.map_or(CONGESTED_LOSS, |limit| CONGESTED_LOSS.min(limit.base_loss + EXCESS_LOSS));
         let is_lossy = self.loss.exceeds_share(loss_limit);
-        let is_congested =
-            (is_lossy || self.delay.min(delay) > CONGESTED_DELAY_SECONDS) && throughput > MINIMUM_RATE;
+        let is_congested = (is_lossy || ends_ramp || self.delay.min(delay) > CONGESTED_DELAY_SECONDS)
+            && throughput > MINIMUM_RATE;
+        let carried_rate = if self.is_strained() { 0.0 } else { throughput - self.ungated_rate.get_value() };
+        self.ramp.update_rate(now, duration, delay.max(self.delay), &samples, carried_rate);
         if is_congested && self.limit.is_none() {
+            self.ramp.end_ramp();
             let (rate, base_loss) = (throughput, CONGESTED_LOSS);
             self.limit = Some(Limit {
                 rate,
+                rates: Rates { total: rate, gated: rate },
                 capacity: rate,
                 growth_seconds: 0.0,
                 base_loss,
                 peak_throughput: rate,
+                has_had_queue: false,
+                congested_seconds: 0.0,
                 loss_time: f64::MIN,
                 active_time: now,
             });
@@ -207,7 +272,7 @@ impl Controller {
         if is_congested || samples.has_deferral {
             limit.active_time = now;
         }
-        if self.loss.weight > LOSS_REQUEST_COUNT / 2.0 {
+        if self.loss.get_weight() > LOSS_REQUEST_COUNT / 2.0 {
             limit.base_loss =
                 (limit.base_loss + BASE_LOSS_GROWTH * step).min(loss + 1.0 / self.loss.weight.sqrt());
         }
@@ -218,10 +283,11 @@ impl Controller {
         if is_lossy {
             (limit.rate, limit.loss_time, limit.growth_seconds) = (0.9 * delivered_rate, now, 0.0);
             limit.capacity = limit.capacity.min(limit.rate.max(0.7 * limit.capacity));
+            limit.congested_seconds += LOSS_LAG_SECONDS;
             self.loss = Mean::default();
         } else if self.delay > TARGET_DELAY_SECONDS {
             limit.rate += step / THROUGHPUT_SECONDS * (delivered_rate - limit.rate);
-            limit.growth_seconds = 0.0;
+            (limit.growth_seconds, limit.has_had_queue) = (0.0, true);
         } else if limit.rate < 1.2 * throughput && now < limit.active_time + 1.0 {
             let idleness = 1.0 - self.delay / TARGET_DELAY_SECONDS;
             limit.growth_seconds += step * idleness;
@@ -235,7 +301,10 @@ impl Controller {
         limit.rate = limit.rate.max(MINIMUM_RATE);
         limit.capacity =
             limit.rate.max(limit.capacity + step / CAPACITY_SECONDS * (limit.rate - limit.capacity));
-        self.limit.take_if(|limit| now >= limit.active_time + LIMIT_SECONDS);
+        let total = limit.rate * (1.0 + (TARGET_DELAY_SECONDS - self.delay) / DRAIN_SECONDS);
+        let gated = (total - self.ungated_rate.get_value()).max(MINIMUM_GATED_SHARE * total);
+        limit.rates = Rates { total, gated: gated.min(limit.rates.gated + step / RISE_SECONDS * total) };
+        self.limit.take_if(|limit| !samples.has_tickets && now >= limit.active_time + LIMIT_SECONDS);
         is_congested
     }
 }

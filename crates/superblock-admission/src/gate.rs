@@ -35,18 +35,18 @@ const SESSION_PACKET_LIMIT: u16 = 400;
 const SESSION_SECONDS: f64 = 30.0;
 /// The requests of one session that count towards the loss.
 const LOSS_SAMPLE_LIMIT: u16 = 6;
+/// The reports of a source with more usage count as those of a heavy one.
+const PHONE_SESSION_COUNT: f64 = 2.0;
 /// With a shorter wait, a hello's sender books for itself at its first request.
 const SHORT_WAIT_SECONDS: f64 = 0.25;
 /// Otherwise one hello in this many gets no ticket, and books for all of them once its address is proven.
 const SAMPLE_WEIGHT: u16 = 8;
 /// After any wait a wallet sends one request and not two, which halves the cost of deferring it.
 const SAMPLE_WAIT: Duration = Duration::from_millis(1);
-/// A ticket that comes too late leaves the node idle, and one that comes too early only costs one more exchange.
-const OVERBOOKING: f64 = 1.0;
+/// The part of the capacity that tickets book. The rest is for what their holders send besides: further hellos, and claim requests after a new block.
+const BOOKED_SHARE: f64 = 0.9;
 /// The expected remaining duration of a burst of hellos.
-const BURST_SECONDS: f64 = 12.0;
-/// The longest wait while the capacity is unknown.
-const SEARCH_WAIT_SECONDS: f64 = 2.0;
+const BURST_SECONDS: f64 = 10.0;
 /// About the time from a hello's reply to the first request.
 const ROUND_TRIP_SECONDS: f64 = 0.3;
 
@@ -158,7 +158,7 @@ impl Gate {
             Some(rates) => self.bucket.refill_tokens(now, rates),
             None => self.bucket.fill_tokens(),
         }
-        Some(OVERBOOKING * self.controller.get_capacity()?)
+        Some(BOOKED_SHARE * self.controller.get_capacity()?)
     }
 
     fn take_serial(&mut self) -> u16 {
@@ -173,8 +173,7 @@ impl Gate {
     /// Returns a due time. Tickets are spread over `spread` after `wait`, because many can find the calendar in one state.
     fn draw_due_time(&self, now: f64, wait: f64, spread: f64) -> Duration {
         let wait = wait + spread * (f64::from(self.serial) * 0.618_033_988_749_895).fract();
-        let limit =
-            if self.controller.is_searching() { SEARCH_WAIT_SECONDS } else { MAXIMUM_WAIT.as_secs_f64() };
+        let limit = self.controller.get_wait_limit().min(MAXIMUM_WAIT.as_secs_f64());
         let wait = if wait > limit { limit * (1.0 - 0.5 * wait.fract()) } else { wait };
         // A cookie has hundredths of a second.
         Duration::from_millis(10 * ((now + wait) * 100.0).floor() as u64 + 10)
@@ -190,18 +189,30 @@ impl Gate {
         wait_limit_ms: Option<u32>,
     ) -> Option<Ticket> {
         let (seconds, session_packets) = (now.as_secs_f64(), self.get_session_packets());
-        self.busy.hello_count += f64::from(wait_limit_ms.is_none());
+        if wait_limit_ms.is_none() {
+            let was_surging = self.busy.is_surging();
+            self.busy.record_hello();
+            if !was_surging && self.busy.is_surging() && self.controller.start_ramp(seconds) {
+                self.refill_bucket(seconds);
+                self.bucket.suspend_penalties();
+            }
+        }
         let mut fields = CookieFields { kind: CookieKind::Hello, time: now, serial: self.take_serial() };
         if let Some(capacity) = self.refill_bucket(seconds) {
             let usage = self.sources.get_usage(source, seconds);
             let wait = self.calendar.get_wait(Queue::select(usage, capacity), seconds);
-            if self.bucket.count_spare_packets(usage) > self.promised_packet_count + session_packets {
+            // A wallet with a ticket of another node gains nothing from a spare token that a new arrival would take.
+            if wait_limit_ms.is_some_and(|limit| 1000.0 * wait > f64::from(limit)) {
+                return None;
+            } else if self.bucket.count_spare_packets(usage) > self.promised_packet_count + session_packets {
                 self.promised_packet_count += session_packets;
             } else if wait_limit_ms
-                .is_some_and(|limit| 1000.0 * wait.max(SHORT_WAIT_SECONDS) > f64::from(limit))
+                .is_some_and(|limit| 1000.0 * (wait + SHORT_WAIT_SECONDS) > f64::from(limit))
             {
                 return None;
-            } else if wait > SHORT_WAIT_SECONDS {
+            } else if wait <= SHORT_WAIT_SECONDS || !self.controller.has_limit() {
+                fields.time = now + SAMPLE_WAIT;
+            } else {
                 self.deferred_hello_count = self.deferred_hello_count.wrapping_add(1);
                 (fields.kind, fields.time) = (CookieKind::Sample, now + SAMPLE_WAIT);
                 if !self.deferred_hello_count.is_multiple_of(SAMPLE_WEIGHT) {
@@ -310,9 +321,12 @@ impl Gate {
                         hash,
                         Session::Admitted { time, packet_count: used_count, request_count },
                     );
-                    self.bucket.take_tokens(packet_count);
+                    // The admission has paid for a plain sync.
+                    self.bucket.take_tokens(
+                        (f64::from(used_count) - self.get_session_packets()).clamp(0.0, packet_count),
+                    );
                     if request_count <= LOSS_SAMPLE_LIMIT {
-                        self.record_request(seconds, source, flags);
+                        self.record_request(seconds, source, usage, flags);
                     }
                     return Decision::Serve;
                 }
@@ -331,6 +345,10 @@ impl Gate {
             }
             _ => {}
         }
+        if !flags.accepts_wait && !self.controller.has_limit() {
+            // These wallets send no hello, and so are no part of a ramp's surge.
+            self.bucket.fill_legacy_share();
+        }
         if !flags.accepts_wait {
             class = Class::Legacy;
         } else if kind.is_some_and(CookieKind::is_ticket) && usage.count_doublings() > 0.0 {
@@ -341,7 +359,7 @@ impl Gate {
         if session.is_none() && kind.is_some_and(CookieKind::is_ticket) {
             self.calendar.record_due_ticket(booked_packets);
         }
-        let is_admitted = self.bucket.admit_session(class, usage, packet_count);
+        let is_admitted = self.bucket.admit_session(class, usage, booked_packets);
         // The other hellos of a sample have their tickets, even if it is admitted.
         let sample_count =
             if kind == Some(CookieKind::Sample) && session.is_none() { SAMPLE_WEIGHT - 1 } else { 0 };
@@ -349,8 +367,8 @@ impl Gate {
         let wait = capacity.filter(|_| booking_count > 0.0).map(|capacity| {
             let queue = select_queue(usage, capacity, kind == Some(CookieKind::Claim));
             // The hellos that take part of the capacity now probably continue for a while.
-            let hello_share = (-self.calendar.get_wait(queue, seconds) / BURST_SECONDS).exp();
-            let rate = (capacity - hello_share * self.controller.get_ungated_rate()).max(0.2 * capacity);
+            let hello_share = (1.0 - self.calendar.get_wait(queue, seconds) / BURST_SECONDS).min(0.0).exp();
+            let rate = (capacity - hello_share * self.controller.get_ungated_rate()).max(0.1 * capacity);
             self.calendar.book_packets(queue, seconds, booking_count * booked_packets, rate)
         });
         if is_admitted || capacity.is_none() {
@@ -360,11 +378,13 @@ impl Gate {
                     .insert_session(*hash, Session::Admitted { time, packet_count, request_count: 1 })
             });
             self.busy.session_count += f64::from(class != Class::Continuation);
-            self.record_request(seconds, source, flags);
+            self.record_request(seconds, source, usage, flags);
             return Decision::Serve;
         }
         self.controller.samples.has_deferral = true;
-        self.record_setback(seconds, source);
+        if self.controller.has_limit() {
+            self.record_setback(seconds, source);
+        }
         let Some(wait) = wait.filter(|_| flags.accepts_wait) else { return Decision::Drop };
         let serial = self.take_serial();
         let time = self.draw_due_time(seconds, wait.max(0.05), wait.min(1.0));
@@ -373,12 +393,13 @@ impl Gate {
         Decision::Wait(self.create_ticket(CookieFields { kind: next_kind, time, serial }, address, now))
     }
 
-    fn record_request(&mut self, now: f64, source: SourceHash, flags: RequestFlags) {
+    fn record_request(&mut self, now: f64, source: SourceHash, usage: Usage, flags: RequestFlags) {
         if flags.follows_loss {
             self.record_setback(now, source);
         }
-        self.controller.samples.request_count += 1.0;
-        self.controller.samples.loss_count += f64::from(flags.follows_loss);
+        let counts = &mut self.controller.samples.request_counts
+            [usize::from(usage.count_sessions() > PHONE_SESSION_COUNT)];
+        *counts = (counts.0 + f64::from(flags.follows_loss), counts.1 + 1.0);
     }
 
     /// Records work that the node has done. For [`Traffic::Data`] and [`Traffic::Query`], it is that of one request.
@@ -403,6 +424,11 @@ impl Gate {
         self.marks.record_setback(now, source, self.sources.get_usage(source, now), total_usage);
     }
 
+    /// Returns whether wallets should take their claims through the relay. Each hello can change that.
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.controller.has_limit() || self.busy.is_busy() || self.marks.is_marked_for_all(now.as_secs_f64())
+    }
+
     /// Returns whether a claim for `source` gets the overload mark.
     pub fn has_overload_mark(&self, now: Duration, source: SourceHash) -> bool {
         self.marks.is_marked(now.as_secs_f64(), source)
@@ -413,12 +439,24 @@ impl Gate {
         let now = now.as_secs_f64();
         // An idle node makes no update.
         let duration = (now - std::mem::replace(&mut self.update_time, now)).max(0.001);
+        let is_ramping = self.controller.is_ramping();
+        if !self.controller.has_limit() {
+            self.calendar = Calendar::default();
+        }
+        self.controller.samples.has_tickets = self.calendar.get_longest_wait(now) > 0.0;
+        self.controller.samples.offered_rate =
+            self.busy.get_last_hello_rate(duration) * self.get_session_packets();
         if self.controller.update_rate(now, duration, delay.as_secs_f64()) {
+            if is_ramping {
+                self.bucket.restore_penalties();
+            }
             self.bucket.discard_surplus();
         }
         match self.refill_bucket(now) {
-            Some(capacity) => {
-                self.calendar.update_attendance(now, duration, capacity, self.bucket.has_spare_tokens())
+            Some(_) => {
+                self.calendar.limit_waits(now, self.controller.get_wait_limit());
+                let has_room = self.bucket.has_spare_tokens() && !self.controller.has_queue();
+                self.calendar.update_attendance(now, duration, has_room)
             }
             None => self.calendar = Calendar::default(),
         }
@@ -431,7 +469,7 @@ impl Gate {
             wait: Duration::from_secs_f64(self.calendar.get_longest_wait(now)),
             hello_rate: self.busy.get_hello_rate(),
             delay: Duration::from_secs_f64(self.controller.get_delay()),
-            is_busy: gated_rate.is_some() || self.busy.is_busy() || self.marks.is_marked_for_all(now),
+            is_busy: self.is_busy(Duration::from_secs_f64(now)),
             batch_factor: self.busy.get_batch_factor(),
         }
     }

@@ -10,6 +10,7 @@ mod calendar;
 mod controller;
 mod gate;
 mod marks;
+mod ramp;
 mod tables;
 
 pub use busy::BUSY_HELLO_RATE;

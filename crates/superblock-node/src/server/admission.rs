@@ -15,7 +15,7 @@ use superblock_wire::{
 };
 use tokio::{
     sync::Notify,
-    time::{sleep, timeout},
+    time::{sleep_until, timeout},
 };
 
 use super::{ServerMetrics, connection_table::get_source};
@@ -30,8 +30,9 @@ struct State {
     status: GateStatus,
     /// The sum and the number of the times that admitted datagrams have waited in the scheduler since the last update.
     queue_delays: (Duration, u32),
+    /// When the next update is due, unless the server is idle.
+    update_time: Option<Instant>,
     has_traffic: bool,
-    is_idle: bool,
 }
 
 pub(super) struct Admission {
@@ -55,7 +56,7 @@ impl Admission {
                 status,
                 queue_delays: Default::default(),
                 has_traffic: false,
-                is_idle: true,
+                update_time: None,
             }),
             first_traffic: Notify::new(),
             hasher: RandomState::new(),
@@ -77,16 +78,18 @@ impl Admission {
         self.state.lock().status
     }
 
+    /// Returns the ticket, and whether the node is busy.
     pub fn answer_hello(
         &self,
         now: Instant,
         client: SocketAddr,
         wait_limit_ms: Option<u32>,
-    ) -> Option<Ticket> {
+    ) -> Option<(Ticket, bool)> {
         let source = self.hash_source(get_source(client));
-        let ticket =
-            self.state.lock().gate.answer_hello(self.convert_time(now), client, source, wait_limit_ms);
-        ticket.inspect(|ticket| self.metrics.admission().record_ticket(ticket))
+        let (gate, now) = (&mut self.state.lock().gate, self.convert_time(now));
+        let ticket = gate.answer_hello(now, client, source, wait_limit_ms)?;
+        self.metrics.admission().record_ticket(&ticket);
+        Some((ticket, gate.is_busy(now)))
     }
 
     pub fn admit_datagram(
@@ -134,39 +137,51 @@ impl Admission {
 
     pub fn record_traffic(&self, traffic: Traffic, packet_count: usize) {
         let mut state = self.state.lock();
-        if packet_count > 0 && std::mem::take(&mut state.is_idle) {
+        if packet_count > 0 && state.update_time.is_none() {
             // The update ends the idle time, which would dilute the first throughput.
-            state.gate.update_rate(self.start_time.elapsed(), Duration::ZERO);
+            state.has_traffic = true;
+            self.update_gate(&mut state, Instant::now());
             self.first_traffic.notify_one();
         }
         state.gate.record_traffic(traffic, packet_count);
         state.has_traffic |= packet_count > 0;
     }
 
-    /// Measures the server's delay and passes it to the gate. It runs on the server's threads, and sleeps while there is no client.
+    fn update_gate(&self, state: &mut State, now: Instant) {
+        let timer_delay = state
+            .update_time
+            .map_or(Duration::ZERO, |time| now.saturating_duration_since(time + TIMER_RESOLUTION));
+        let (delay_sum, delay_count) = std::mem::take(&mut state.queue_delays);
+        state.status =
+            state.gate.update_rate(self.convert_time(now), timer_delay + delay_sum / delay_count.max(1));
+        state.update_time = std::mem::take(&mut state.has_traffic).then_some(now + TICK_INTERVAL);
+        self.metrics.admission().record_status(&state.status);
+    }
+
+    /// Updates the gate if that is due. A worker that has been kept from running calls this before it reads the requests
+    /// that have arrived meanwhile.
+    pub fn update_if_due(&self, now: Instant) {
+        let mut state = self.state.lock();
+        if state.update_time.is_some_and(|time| now >= time) {
+            self.update_gate(&mut state, now);
+        }
+    }
+
+    /// Measures the server's delay as the lateness of a timer. It runs on the server's threads, and sleeps while there is no client.
     pub async fn adapt_rate(self: Arc<Self>) {
         loop {
-            let (is_idle, status) = {
+            let (update_time, is_busy) = {
                 let state = self.state.lock();
-                (state.is_idle, state.status)
+                (state.update_time, state.status.is_busy)
             };
-            let mut timer_delay = Duration::ZERO;
-            if !is_idle {
-                let start_time = Instant::now();
-                sleep(TICK_INTERVAL).await;
-                timer_delay = start_time.elapsed().saturating_sub(TICK_INTERVAL + TIMER_RESOLUTION);
-            } else if !status.is_busy {
+            if let Some(time) = update_time {
+                sleep_until(time.into()).await;
+                self.update_if_due(Instant::now());
+            } else if !is_busy {
                 self.first_traffic.notified().await;
-                continue;
-            } else if timeout(IDLE_INTERVAL, self.first_traffic.notified()).await.is_ok() {
-                continue;
+            } else if timeout(IDLE_INTERVAL, self.first_traffic.notified()).await.is_err() {
+                self.update_gate(&mut self.state.lock(), Instant::now());
             }
-            let state = &mut *self.state.lock();
-            let (delay_sum, delay_count) = std::mem::take(&mut state.queue_delays);
-            let delay = timer_delay + delay_sum / delay_count.max(1);
-            state.status = state.gate.update_rate(self.start_time.elapsed(), delay);
-            state.is_idle = !std::mem::take(&mut state.has_traffic);
-            self.metrics.admission().record_status(&state.status);
         }
     }
 }

@@ -59,6 +59,7 @@ impl DatagramService {
 
     /// Moves requests from the socket to the scheduler. Returns whether the socket may hold more.
     pub(super) fn receive_datagrams(&self, now: Instant) -> bool {
+        self.server.admission.update_if_due(now);
         let (mut datagram_count, mut has_unread) = (0, true);
         while has_unread && datagram_count < DATAGRAMS_PER_TURN {
             let (mut requests, first_count) = (Vec::new(), datagram_count);
@@ -174,12 +175,16 @@ impl DatagramService {
         let (server, mut cost, mut status) = (&*self.server, Duration::ZERO, None);
         datagrams.retain(|(request, path)| {
             let DatagramRequest::Hello { tag, wait_limit_ms, .. } = *request else { return true };
-            let Some(ticket) = server.admission.answer_hello(now, path.client, wait_limit_ms) else {
+            let Some((ticket, is_busy)) = server.admission.answer_hello(now, path.client, wait_limit_ms)
+            else {
                 server.metrics.record_datagrams(DatagramOutcome::Deferred, 1);
                 return false;
             };
-            let status =
-                EntryStatus { ticket, ..*status.get_or_insert_with(|| EntryStatus::build(source, ticket)) };
+            let status = EntryStatus {
+                ticket,
+                is_busy,
+                ..*status.get_or_insert_with(|| EntryStatus::build(source, ticket))
+            };
             let datagram = DatagramReply::Hello { tag, status }.encode();
             server.metrics.clients().record_datagram(path.client, tag.session, now);
             server.metrics.record_datagrams(DatagramOutcome::Hello, 1);

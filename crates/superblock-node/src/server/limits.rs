@@ -6,7 +6,7 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ServerLimits {
     /// The time that a datagram waits for its turn before it is dropped. By then its client is
-    /// about to repeat it. One with a valid cookie waits twice as long.
+    /// about to repeat it. One with a valid cookie waits four times as long, and a hello eight times.
     pub datagram_queue_timeout: Duration,
     /// How long a tip is served by hash after its last claim, if it is not among the last 2k blocks.
     pub tip_retention: Duration,

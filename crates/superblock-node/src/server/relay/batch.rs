@@ -142,7 +142,7 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
             // While a block propagates, another batch costs less than the round trips in which the client would find a
             // source for the new tip and ask the other peers again.
             if queued.subject == Subject::Claim
-                && queued.queued_at.elapsed() < server.limits.relay_timeout * 3 / 4
+                && queued.queued_at.elapsed() < server.get_relay_timeout() * 3 / 4
                 && answer.has_adjacent_claim(local_claim.tip.header.height)
             {
                 relay.queue.lock().repeat_request(source, queued);

@@ -17,7 +17,7 @@ mod socket_pool;
 mod statement;
 mod status;
 
-use std::{net::IpAddr, sync::Arc};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
@@ -56,6 +56,9 @@ use crate::{descriptors::get_relay_socket_limit, token_bucket::TokenBucket};
 
 /// A strained node lengthens the batch interval until a batch has this many requests.
 const EFFICIENT_BATCH_LENGTH: f64 = 200.0;
+
+/// The relay timeout grows by this part of the batch interval's factor, to 1 s.
+const STRAINED_TIMEOUT_SHARE: f64 = 0.625;
 
 /// Where an [`Answer`] goes.
 enum Recipient {
@@ -137,6 +140,15 @@ impl Relay {
             self.queue_changes.notify_one();
         }
         length.is_some()
+    }
+}
+
+impl Server {
+    /// The peers of a strained node are probably strained too, and an omission makes each wallet ask them directly, on both carriers.
+    fn get_relay_timeout(&self) -> Duration {
+        self.limits
+            .relay_timeout
+            .mul_f64((STRAINED_TIMEOUT_SHARE * self.admission.get_status().batch_factor).max(1.0))
     }
 }
 

@@ -210,7 +210,7 @@ impl Peer {
     ) -> Option<(Arc<Machine>, Statement)> {
         self.start_resolvers(&server.relay);
         let (start_time, mut minimum_delay) = (Instant::now(), MINIMUM_RETRY_DELAY);
-        let (deadline, mut requests) = (start_time + server.limits.relay_timeout, FuturesUnordered::new());
+        let (deadline, mut requests) = (start_time + server.get_relay_timeout(), FuturesUnordered::new());
         while self.signing_key.is_some() && Instant::now() < deadline {
             let machine = first_machine
                 .take()
@@ -241,7 +241,7 @@ impl Peer {
     /// Returns the peer's statement for `nonce`. After an unready answer, its other machines get one retransmission
     /// timeout, and at least a sixteenth of the relay timeout, so that a draining machine does not hide a ready one.
     pub(super) async fn fetch_claim(&self, server: &Server, nonce: Nonce) -> Option<Statement> {
-        let deadline = Instant::now() + server.limits.relay_timeout;
+        let deadline = Instant::now() + server.get_relay_timeout();
         let is_ready = |signed: &Statement| signed.get_unverified_claim().0.is_ready;
         let (first_machine, first_claim) = self.fetch_first_claim(server, nonce, None).await?;
         if is_ready(&first_claim) {

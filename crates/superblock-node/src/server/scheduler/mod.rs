@@ -32,7 +32,9 @@ use super::{
 const RELAY_REQUEST_COST: Duration = Duration::from_micros(2);
 
 /// A datagram with a cookie may wait this much longer than a claim request. Dropping it wastes the earlier answers.
-const ADMITTED_TIMEOUT_FACTOR: u32 = 2;
+const ADMITTED_TIMEOUT_FACTOR: u32 = 4;
+/// The same for a call's first hello. Even a late reply ends its repeats.
+const HELLO_TIMEOUT_FACTOR: u32 = 8;
 /// The same for a repeated claim request. Its phone sends the next one a second later.
 const REPEATED_TIMEOUT_FACTOR: u32 = 4;
 
@@ -115,6 +117,9 @@ impl Scheduler {
         let (mut state, mut dropped_count) = (self.state.lock(), 0);
         for (class, source, datagram) in datagrams {
             let factor = match class {
+                _ if matches!(datagram.0, DatagramRequest::Hello { wait_limit_ms: None, .. }) => {
+                    HELLO_TIMEOUT_FACTOR
+                }
                 Class::Admitted => ADMITTED_TIMEOUT_FACTOR,
                 Class::RepeatedClaim => REPEATED_TIMEOUT_FACTOR,
                 Class::Claim | Class::Handshake => 1,
