@@ -207,10 +207,10 @@ pub enum PeerRequest {
     TransactionIds(u64),
     /// The pool's transactions with these ids.
     Transactions(Vec<Hash>),
-    /// The short ids of the block with this height and payload root. [`PeerResponse::Bodies`] answers for a short block.
+    /// The short ids of the block with this height and payload root. [`PeerResponse::Bodies`] answers for a short or stable block.
     /// Only a sender of [`POOL_UPDATE_MARKER`] accepts this request and the following ones.
     ShortBody(u64, Hash),
-    /// The transactions of that block at these ascending indexes.
+    /// The transactions of that block at these ascending indexes, unless it is stable.
     BodyPart(u64, Hash, Vec<u16>),
     /// The pool's transactions with these short ids, which [`PeerResponse::Transactions`] answers.
     OfferedTransactions(Vec<ShortId>),

@@ -68,6 +68,7 @@ pub fn respond_from_chain(view: &dyn ChainView, request: &PeerRequest) -> Result
 
 fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResponse, ReadError> {
     let read_hash = |height: u64| view.read_record(height).map(|record| record.hash);
+    let is_stable = |height: u64| height <= view.consensus().get_stable_height(view.tip_height());
     Ok(match request {
         PeerRequest::Hashes(heights) => {
             PeerResponse::Hashes(heights.iter().copied().map(read_hash).collect::<Result<_, _>>()?)
@@ -93,6 +94,11 @@ fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResp
             bodies if bodies.is_empty() => PeerResponse::Unavailable,
             bodies => PeerResponse::Bodies(bodies),
         },
+        // A short response must not cost the read of a full block that may not be in the page cache.
+        PeerRequest::ShortBody(height, payload_root) if is_stable(*height) => {
+            read_response(view, &PeerRequest::Bodies(vec![(*height, *payload_root)]))?
+        }
+        PeerRequest::BodyPart(height, ..) if is_stable(*height) => PeerResponse::Unavailable,
         PeerRequest::ShortBody(height, payload_root) => read_bodies(view, &[(*height, *payload_root)])?
             .pop()
             .map_or(PeerResponse::Unavailable, shorten_body),

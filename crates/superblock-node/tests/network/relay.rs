@@ -303,3 +303,19 @@ async fn next_block_is_requested_whole_if_a_short_id_names_another_transaction()
     });
     assert!(matches!(requests.await.last(), Some(PeerRequest::Bodies(_))));
 }
+
+#[test]
+fn stable_block_is_served_only_whole() {
+    let (mut chain, body) = (create_chain(10, 40), vec![build_payment(0, 16 << 10)]);
+    chain.mine_block(chain.state().tip().header.timestamp + BLOCK_INTERVAL, body.clone());
+    let payload_root = chain.state().tip().payload_root;
+    let requests =
+        [PeerRequest::ShortBody(11, payload_root), PeerRequest::BodyPart(11, payload_root, vec![])];
+    for (depth, expected) in [
+        (31, [PeerResponse::ShortBody(vec![compute_short_id(&body[0])]), PeerResponse::BodyPart(vec![])]),
+        (32, [PeerResponse::Bodies(vec![body]), PeerResponse::Unavailable]),
+    ] {
+        let chain = extend_chain(&chain, depth);
+        assert_eq!(requests.each_ref().map(|request| respond_from_chain(&chain, request).unwrap()), expected);
+    }
+}
