@@ -125,10 +125,6 @@ impl Bucket {
         self.share_levels[Class::Arrival as usize] = 0.0;
     }
 
-    pub fn fill_legacy_share(&mut self) {
-        self.share_levels[Class::Legacy as usize] = HIGHEST_LEVEL;
-    }
-
     /// Returns the packets that new arrivals of a source with `usage` could take now.
     pub fn count_spare_packets(&self, usage: Usage) -> f64 {
         (self.level - self.get_penalty(usage)) * self.get_unit()

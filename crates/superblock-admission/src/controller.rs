@@ -40,7 +40,7 @@ const MAXIMUM_GROWTH: f64 = 2.0;
 const FAIR_GROWTH_PACKETS: f64 = 0.2 * SESSION_PACKETS;
 const MINIMUM_RATE: f64 = 3.0 * SESSION_PACKETS;
 /// The sessions get this part of the rate, however many hellos and claim requests arrive.
-const MINIMUM_GATED_SHARE: f64 = 0.1;
+pub(crate) const MINIMUM_GATED_SHARE: f64 = 0.1;
 /// The sessions' part takes this long to rise to the whole rate. A session causes its last packets a second after its admission.
 const RISE_SECONDS: f64 = 3.0;
 /// The capacity follows a lower rate within about this time.

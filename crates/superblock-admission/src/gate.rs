@@ -16,7 +16,7 @@ use crate::{
     bucket::{Bucket, Class},
     busy::BusyDetector,
     calendar::{Calendar, Queue},
-    controller::Controller,
+    controller::{Controller, MINIMUM_GATED_SHARE},
     marks::OverloadMarks,
     tables::{Session, SessionTable, SourceTable, Usage, compute_age, convert_to_milliseconds},
 };
@@ -37,6 +37,8 @@ const SESSION_SECONDS: f64 = 30.0;
 const LOSS_SAMPLE_LIMIT: u16 = 6;
 /// The reports of a source with more usage count as those of a heavy one.
 const PHONE_SESSION_COUNT: f64 = 2.0;
+/// A ticket is accepted this much before its due time, which a cookie rounds.
+const EARLY_TOLERANCE: Duration = Duration::from_millis(20);
 /// With a shorter wait, a hello's sender books for itself at its first request.
 const SHORT_WAIT_SECONDS: f64 = 0.25;
 /// Otherwise one hello in this many gets no ticket, and books for all of them once its address is proven.
@@ -125,6 +127,31 @@ struct Arrival {
     cookie: Option<(Cookie, CookieFields)>,
     flags: RequestFlags,
     packet_count: f64,
+}
+
+impl Arrival {
+    fn get_kind(&self) -> Option<CookieKind> {
+        self.cookie.map(|(_, fields)| fields.kind)
+    }
+
+    fn hash_session(&self) -> Option<u64> {
+        self.cookie.map(|(cookie, _)| hash_session(self.source, cookie))
+    }
+
+    /// Returns the class of a cookie's first use.
+    fn classify_cookie(&self, usage: Usage) -> Class {
+        match self.get_kind() {
+            None => Class::Connection,
+            Some(CookieKind::Hello | CookieKind::Sample) => Class::Arrival,
+            Some(kind) if kind.is_ticket() && usage.count_doublings() > 0.0 => Class::HeavyTicket,
+            Some(CookieKind::Ticket) => Class::DueTicket,
+            Some(_) => Class::Continuation,
+        }
+    }
+
+    fn defer_request(&self, ticket: Ticket) -> Decision {
+        if self.flags.accepts_wait { Decision::Wait(ticket) } else { Decision::Drop }
+    }
 }
 
 impl Gate {
@@ -286,111 +313,139 @@ impl Gate {
     }
 
     fn admit_arrival(&mut self, now: Duration, arrival: &Arrival) -> Decision {
-        let (seconds, &Arrival { address, source, cookie, flags, packet_count }) =
-            (now.as_secs_f64(), arrival);
-        let capacity = self.refill_bucket(seconds);
-        let usage = self.sources.add_usage(source, seconds, packet_count);
-        let hash = cookie.map(|(cookie, _)| hash_session(source, cookie));
-        let kind = cookie.map(|(_, fields)| fields.kind);
-        let next_kind = if kind.is_some_and(|kind| kind.is_ticket() || kind == CookieKind::Claim) {
-            CookieKind::SecondTicket
-        } else {
-            CookieKind::Ticket
-        };
-        let mut class = match kind {
-            None => Class::Connection,
-            Some(CookieKind::Monitor) => return Decision::Serve,
-            Some(CookieKind::Hello | CookieKind::Sample) => Class::Arrival,
-            Some(CookieKind::Ticket) => Class::DueTicket,
-            Some(CookieKind::Claim | CookieKind::SecondTicket) => Class::Continuation,
-        };
-        let defer_request = |ticket| if flags.accepts_wait { Decision::Wait(ticket) } else { Decision::Drop };
-        if let Some((cookie, fields)) =
-            cookie.filter(|(_, fields)| fields.time > now + Duration::from_millis(20))
-        {
-            return defer_request(Ticket::new(cookie, fields.time - now));
-        }
-        let session = hash.and_then(|hash| self.sessions.find_session(hash));
-        match (session, hash) {
-            (Some(Session::Admitted { time, packet_count: used_count, request_count }), Some(hash)) => {
-                let age = compute_age(time, seconds);
-                if used_count < SESSION_PACKET_LIMIT && age < SESSION_SECONDS {
-                    let (used_count, request_count) =
-                        (used_count + packet_count.ceil() as u16, request_count + 1);
-                    self.sessions.insert_session(
-                        hash,
-                        Session::Admitted { time, packet_count: used_count, request_count },
-                    );
-                    // The admission has paid for a plain sync.
-                    self.bucket.take_tokens(
-                        (f64::from(used_count) - self.get_session_packets()).clamp(0.0, packet_count),
-                    );
-                    if request_count <= LOSS_SAMPLE_LIMIT {
-                        self.record_request(seconds, source, usage, flags);
-                    }
-                    return Decision::Serve;
-                }
-                class = if age < SESSION_SECONDS { Class::Continuation } else { Class::Arrival };
-            }
-            // The request has left together with the one that got the ticket, or that reply was lost.
-            (Some(Session::Deferred { due_time, serial }), _) if compute_age(due_time, seconds) < 0.0 => {
-                let time = Duration::from_millis(
-                    now.as_millis() as u64 + u64::from(due_time.wrapping_sub(now.as_millis() as u32)),
-                );
-                return defer_request(self.create_ticket(
-                    CookieFields { kind: next_kind, time, serial },
-                    address,
-                    now,
-                ));
+        let (seconds, &Arrival { source, cookie, flags, packet_count, .. }) = (now.as_secs_f64(), arrival);
+        match cookie {
+            Some((_, fields)) if fields.kind == CookieKind::Monitor => return Decision::Serve,
+            Some((cookie, fields)) if fields.time > now + EARLY_TOLERANCE => {
+                return arrival.defer_request(Ticket::new(cookie, fields.time - now));
             }
             _ => {}
         }
-        if !flags.accepts_wait && !self.controller.has_limit() {
-            // These wallets send no hello, and so are no part of a ramp's surge.
-            self.bucket.fill_legacy_share();
-        }
-        if !flags.accepts_wait {
-            class = Class::Legacy;
-        } else if kind.is_some_and(CookieKind::is_ticket) && usage.count_doublings() > 0.0 {
-            class = Class::HeavyTicket;
-        }
+        let capacity = self.refill_bucket(seconds);
+        let usage = self.sources.add_usage(source, seconds, packet_count);
+        let session = arrival.hash_session().and_then(|hash| self.sessions.find_session(hash));
+        let class = match session {
+            Some(Session::Admitted { time, packet_count: used_count, request_count })
+                if self.has_credit(used_count, usage) && compute_age(time, seconds) < SESSION_SECONDS =>
+            {
+                let used_count = used_count + packet_count.ceil() as u16;
+                // The admission has paid for a plain sync.
+                self.bucket.take_tokens(
+                    (f64::from(used_count) - self.get_session_packets()).clamp(0.0, packet_count),
+                );
+                let session =
+                    Session::Admitted { time, packet_count: used_count, request_count: request_count + 1 };
+                return self.serve_request(seconds, arrival, usage, session);
+            }
+            // The request has left together with the one that got the ticket, or that reply was lost.
+            Some(Session::Deferred { due_time, serial }) if compute_age(due_time, seconds) < 0.0 => {
+                let time = now.as_millis() as u64 + u64::from(due_time.wrapping_sub(now.as_millis() as u32));
+                return self.issue_ticket(now, arrival, Duration::from_millis(time), serial);
+            }
+            _ if !flags.accepts_wait => Class::Legacy,
+            Some(Session::Admitted { time, .. }) if compute_age(time, seconds) < SESSION_SECONDS => {
+                Class::Continuation
+            }
+            Some(_) => Class::Arrival,
+            None => arrival.classify_cookie(usage),
+        };
 
-        let booked_packets = self.get_session_packets().max(packet_count);
-        if session.is_none() && kind.is_some_and(CookieKind::is_ticket) {
-            self.calendar.record_due_ticket(booked_packets);
+        let session_packets = self.get_session_packets().max(packet_count);
+        let new_kind = arrival.get_kind().filter(|_| session.is_none());
+        if new_kind.is_some_and(CookieKind::is_ticket) {
+            self.calendar.record_due_ticket(session_packets);
         }
-        let is_admitted = self.bucket.admit_session(class, usage, booked_packets);
+        let is_admitted =
+            self.is_exempt(seconds, class, usage) || self.bucket.admit_session(class, usage, session_packets);
         // The other hellos of a sample have their tickets, even if it is admitted.
-        let sample_count =
-            if kind == Some(CookieKind::Sample) && session.is_none() { SAMPLE_WEIGHT - 1 } else { 0 };
-        let booking_count = f64::from(sample_count) + f64::from(!is_admitted && flags.accepts_wait);
-        let wait = capacity.filter(|_| booking_count > 0.0).map(|capacity| {
-            let queue = select_queue(usage, capacity, kind == Some(CookieKind::Claim));
-            // The hellos that take part of the capacity now probably continue for a while.
-            let hello_share = (1.0 - self.calendar.get_wait(queue, seconds) / BURST_SECONDS).min(0.0).exp();
-            let rate = (capacity - hello_share * self.controller.get_ungated_rate()).max(0.1 * capacity);
-            self.calendar.book_packets(queue, seconds, booking_count * booked_packets, rate)
+        let sample_packets = if new_kind == Some(CookieKind::Sample) {
+            f64::from(SAMPLE_WEIGHT - 1) * session_packets
+        } else {
+            0.0
+        };
+        self.sources.add_usage(source, seconds, sample_packets);
+        let booked_packets =
+            sample_packets + if !is_admitted && flags.accepts_wait { session_packets } else { 0.0 };
+        let wait = capacity.filter(|_| booked_packets > 0.0).map_or(0.0, |capacity| {
+            let queue = select_queue(
+                usage,
+                capacity,
+                class == Class::Continuation && new_kind != Some(CookieKind::SecondTicket),
+            );
+            self.book_packets(seconds, queue, booked_packets, capacity)
         });
-        if is_admitted || capacity.is_none() {
-            let (time, packet_count) = (convert_to_milliseconds(seconds), packet_count.ceil() as u16);
-            hash.inspect(|hash| {
-                self.sessions
-                    .insert_session(*hash, Session::Admitted { time, packet_count, request_count: 1 })
-            });
+        if is_admitted {
             self.busy.session_count += f64::from(class != Class::Continuation);
-            self.record_request(seconds, source, usage, flags);
-            return Decision::Serve;
+            let (time, packet_count) = (convert_to_milliseconds(seconds), packet_count.ceil() as u16);
+            return self.serve_request(
+                seconds,
+                arrival,
+                usage,
+                Session::Admitted { time, packet_count, request_count: 1 },
+            );
         }
         self.controller.samples.has_deferral = true;
         if self.controller.has_limit() {
             self.record_setback(seconds, source);
         }
-        let Some(wait) = wait.filter(|_| flags.accepts_wait) else { return Decision::Drop };
+        if !flags.accepts_wait {
+            return Decision::Drop;
+        }
         let serial = self.take_serial();
-        let time = self.draw_due_time(seconds, wait.max(0.05), wait.min(1.0));
-        let session = Session::Deferred { due_time: time.as_millis() as u32, serial };
-        hash.inspect(|hash| self.sessions.insert_session(*hash, session));
-        Decision::Wait(self.create_ticket(CookieFields { kind: next_kind, time, serial }, address, now))
+        let due_time = self.draw_due_time(seconds, wait.max(TICK_INTERVAL.as_secs_f64()), wait.min(1.0));
+        self.issue_ticket(now, arrival, due_time, serial)
+    }
+
+    /// Returns whether a session that has used `packet_count` may continue. Cookies are free, so the many sessions of a heavy source get less.
+    fn has_credit(&self, packet_count: u16, usage: Usage) -> bool {
+        let is_alone = usage.subtract_packets(packet_count.into()).count_doublings() == 0.0;
+        packet_count < SESSION_PACKET_LIMIT
+            && (is_alone || f64::from(packet_count) < 2.0 * self.get_session_packets())
+    }
+
+    /// Returns whether a session needs no token. A wallet of 0.4.0 repeats its requests until it is served, so dropping them only
+    /// helps while other wallets hold tickets, or against a heavy source.
+    fn is_exempt(&self, now: f64, class: Class, usage: Usage) -> bool {
+        let is_contended = self.controller.has_limit()
+            && (usage.count_doublings() > 0.0 || self.calendar.get_longest_wait(now) > 0.0);
+        self.controller.get_rates().is_none() || (class == Class::Legacy && !is_contended)
+    }
+
+    /// Returns the wait of the booking.
+    fn book_packets(&mut self, now: f64, queue: Queue, packet_count: f64, capacity: f64) -> f64 {
+        // The hellos that take part of the capacity now probably continue for a while.
+        let hello_share = (1.0 - self.calendar.get_wait(queue, now) / BURST_SECONDS).min(0.0).exp();
+        let rate =
+            (capacity - hello_share * self.controller.get_ungated_rate()).max(MINIMUM_GATED_SHARE * capacity);
+        self.calendar.book_packets(queue, now, packet_count, rate)
+    }
+
+    fn serve_request(&mut self, now: f64, arrival: &Arrival, usage: Usage, session: Session) -> Decision {
+        arrival.hash_session().inspect(|hash| self.sessions.insert_session(*hash, session));
+        if matches!(session, Session::Admitted { request_count: ..=LOSS_SAMPLE_LIMIT, .. }) {
+            self.record_request(now, arrival.source, usage, arrival.flags);
+        }
+        Decision::Serve
+    }
+
+    fn issue_ticket(
+        &mut self,
+        now: Duration,
+        arrival: &Arrival,
+        due_time: Duration,
+        serial: u16,
+    ) -> Decision {
+        let session = Session::Deferred { due_time: due_time.as_millis() as u32, serial };
+        arrival.hash_session().inspect(|hash| self.sessions.insert_session(*hash, session));
+        let kind = match arrival.get_kind() {
+            None | Some(CookieKind::Hello | CookieKind::Sample) => CookieKind::Ticket,
+            Some(_) => CookieKind::SecondTicket,
+        };
+        arrival.defer_request(self.create_ticket(
+            CookieFields { kind, time: due_time, serial },
+            arrival.address,
+            now,
+        ))
     }
 
     fn record_request(&mut self, now: f64, source: SourceHash, usage: Usage, flags: RequestFlags) {

@@ -77,6 +77,10 @@ impl Usage {
         Self(session_rate * SESSION_PACKETS * USAGE_HALF_LIFE_SECONDS / std::f64::consts::LN_2)
     }
 
+    pub fn subtract_packets(self, packet_count: f64) -> Self {
+        Self((self.0 - packet_count).max(0.0))
+    }
+
     pub fn count_sessions(self) -> f64 {
         self.0 / SESSION_PACKETS
     }
