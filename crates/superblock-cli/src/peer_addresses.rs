@@ -2,12 +2,12 @@
 
 use std::{cell::LazyCell, collections::HashMap, fs, ops::RangeInclusive, path::Path};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use superblock_net::{StoredFile, read_bounded_file, read_text_file};
 use superblock_node::AdoptListError;
 use superblock_wire::{
-    KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, Roles, SignedPeerList,
-    SigningKey, count_peers, parse_keys,
+    EntryAddress, KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, Roles,
+    SignedPeerList, SigningKey, count_peers, parse_keys,
 };
 
 use crate::members::Member;
@@ -17,8 +17,8 @@ const RECOMMENDED_PEER_COUNT: usize = 24;
 /// The 64 digits and any white space.
 const KEY_FILE_BYTES: RangeInclusive<u64> = 64..=1024;
 
-pub fn has_same_endpoint(first: &PeerAddress, second: &PeerAddress) -> bool {
-    (&first.host, first.port) == (&second.host, second.port)
+pub fn has_same_endpoint(first: &EntryAddress, second: &EntryAddress) -> bool {
+    first.format_endpoint() == second.format_endpoint()
 }
 
 /// Returns the size of `addresses` in words. Logs a warning if wallets need more.
@@ -36,10 +36,10 @@ fn report_peer_count(addresses: &[PeerAddress]) -> String {
 /// Like [`report_peer_count`], with the monitors and entries if there are any.
 pub fn report_members(peers: &[PeerAddress], roles: &Roles) -> String {
     let mut text = report_peer_count(peers);
-    for (addresses, singular, plural) in
-        [(&roles.monitors, "monitor", "monitors"), (&roles.entries, "entry", "entries")]
-    {
-        let count = count_peers(addresses);
+    for (count, singular, plural) in [
+        (count_peers(&roles.monitors), "monitor", "monitors"),
+        (roles.list_entry_keys().len(), "entry", "entries"),
+    ] {
         text.extend((count > 0).then(|| format!(", {count} {}", if count == 1 { singular } else { plural })));
     }
     text
@@ -94,14 +94,16 @@ fn read_nearby_public_key(path: &Path) -> Option<PublicKey> {
     }
 }
 
-/// Returns `peers`, each with the signing key that any of them or of `known_peers` has for its key. `key_directories`
+/// Returns `members`, each with the signing key that any of them or of `known_members` has for its key. `key_directories`
 /// are those of the command's arguments.
-fn complete_peers(
-    peers: &[PeerAddress],
-    known_peers: &[PeerAddress],
+pub fn complete_members(
+    members: &[Member],
+    known_members: &[Member],
     key_directories: &[Option<&Path>],
-) -> anyhow::Result<Vec<PeerAddress>> {
-    check_public_keys(peers, known_peers, key_directories)?;
+) -> anyhow::Result<Vec<Member>> {
+    let [peers, known_peers] = [members, known_members]
+        .map(|members| Vec::from_iter(members.iter().map(|member| member.address.node.clone())));
+    check_public_keys(&peers, &known_peers, key_directories)?;
     let mut signing_keys = HashMap::new();
     for (key, signing_key) in peers.iter().filter_map(|peer| Some((peer.key, peer.signing_key?))) {
         let other_key = signing_keys.insert(key, signing_key);
@@ -110,43 +112,28 @@ fn complete_peers(
             "the file would have the key {key} with two signing keys"
         );
     }
-    let mut completed_peers = Vec::new();
-    for peer in peers {
+    let mut completed_members = Vec::<Member>::new();
+    for mut member in members.iter().cloned() {
+        let (address, key) = (member.address.clone(), member.address.node.key);
         let known_key =
-            known_peers.iter().filter(|known| known.key == peer.key).find_map(|known| known.signing_key);
-        let completed =
-            PeerAddress { signing_key: signing_keys.get(&peer.key).copied().or(known_key), ..peer.clone() };
-        ensure!(!completed_peers.contains(&completed), "the file would have {peer} twice");
-        ensure!(
-            !completed_peers.iter().any(|other| has_same_endpoint(other, peer)),
-            "the file would have {}:{} with two keys, but a node has only one",
-            peer.host,
-            peer.port
-        );
-        completed_peers.push(completed);
+            known_peers.iter().filter(|known| known.key == key).find_map(|known| known.signing_key);
+        member.address.node.signing_key = signing_keys.get(&key).copied().or(known_key);
+        if let Some(other) =
+            completed_members.iter().find(|other| has_same_endpoint(&other.address, &address))
+        {
+            ensure!(other.address != member.address, "the file would have {address} twice");
+            bail!("the file would have {} with two keys, but a node has only one", address.format_endpoint());
+        }
+        completed_members.push(member);
     }
-    Ok(completed_peers)
-}
-
-/// Like [`complete_peers`], across all roles.
-pub fn complete_members(
-    members: &[Member],
-    known_members: &[Member],
-    key_directories: &[Option<&Path>],
-) -> anyhow::Result<Vec<Member>> {
-    let [peers, known_peers] = [members, known_members]
-        .map(|members| Vec::from_iter(members.iter().map(|member| member.peer.clone())));
-    let peers = complete_peers(&peers, &known_peers, key_directories)?;
-    Ok(members.iter().zip(peers).map(|(member, peer)| Member { role: member.role, peer }).collect())
+    Ok(completed_members)
 }
 
 /// Returns `list`, the contents of `signed`. If an earlier release has signed it, the roles of `network` still apply.
 pub fn inherit_roles(mut list: PeerList, signed: &SignedPeerList, network: &NetworkFile) -> PeerList {
     if !signed.has_role_commitment() {
         list.roles = network.roles.clone();
-        for addresses in [&mut list.roles.monitors, &mut list.roles.entries] {
-            addresses.retain(|address| list.peers.iter().all(|peer| peer.key != address.key));
-        }
+        list.roles.remove_peers(&list.peers);
     }
     list
 }

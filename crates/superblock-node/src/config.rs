@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use ipnet::IpNet;
 use superblock_chain::Hash;
 use superblock_wire::{KeyPair, NetworkFile, PeerAddress};
 
@@ -28,6 +29,11 @@ pub struct NodeConfig {
     pub listen_address: SocketAddr,
     /// The socket of the HTTP API, if any.
     pub http_address: Option<SocketAddr>,
+    /// The socket of the WebSocket, `/health` and `/live`. It lets browsers and wallets behind firewalls in, and is off by
+    /// default because only an entry with a listed URL or an orchestrator needs it. See `journal/entries.md`.
+    pub public_http_address: Option<SocketAddr>,
+    /// The proxies in front of that socket, whose `X-Forwarded-For` header names the client.
+    pub trusted_proxies: Vec<IpNet>,
     /// The bounds on what clients can cost.
     pub server_limits: ServerLimits,
     /// The settings of the peer network.
@@ -52,6 +58,8 @@ impl NodeConfig {
             key_pair: KeyPair::generate(),
             listen_address: ([127, 0, 0, 1], 0).into(),
             http_address: None,
+            public_http_address: None,
+            trusted_proxies: Vec::new(),
             server_limits: ServerLimits::default(),
             peers: PeerConfig::default(),
             miner: None,

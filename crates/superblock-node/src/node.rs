@@ -48,6 +48,7 @@ pub struct Node {
     handle: NodeHandle,
     address: PeerAddress,
     http_address: Option<SocketAddr>,
+    public_http_address: Option<SocketAddr>,
     tasks: JoinSet<()>,
     pool_file: PoolFile,
     data_directory: DataDirectory,
@@ -113,6 +114,11 @@ impl Node {
         sockets.source_ip = config.peers.source_ip;
         let listen_address = sockets.address();
         let (http_listener, http_address) = config.http_address.map(bind_socket).transpose()?.unzip();
+        let (public_listener, public_http_address) =
+            config.public_http_address.map(bind_socket).transpose()?.unzip();
+        if let Some(listener) = public_listener {
+            sockets.add_public_listener(listener, config.trusted_proxies.clone());
+        }
         let (event_sender, chain_events) = mpsc::unbounded_channel();
         let context = Arc::new(SyncContext::new(chain.clone(), &config, event_sender));
         record_kept_work(&context);
@@ -143,7 +149,17 @@ impl Node {
             tasks.spawn(http::run(listener, handle.clone(), metrics));
         }
         let address = PeerAddress::from_key_pair(&config.key_pair, listen_address);
-        Ok(Self { handle, address, http_address, tasks, pool_file, data_directory, directory_lock, failures })
+        Ok(Self {
+            handle,
+            address,
+            http_address,
+            public_http_address,
+            tasks,
+            pool_file,
+            data_directory,
+            directory_lock,
+            failures,
+        })
     }
 
     /// Returns the interface to the running node.
@@ -164,6 +180,11 @@ impl Node {
     /// Returns the bound socket of the HTTP API.
     pub fn http_address(&self) -> Option<SocketAddr> {
         self.http_address
+    }
+
+    /// Returns the bound socket of the HTTP listener for the public.
+    pub fn public_http_address(&self) -> Option<SocketAddr> {
+        self.public_http_address
     }
 
     /// Runs until `shutdown_signal` completes or a write to the disk fails, then stops the node.

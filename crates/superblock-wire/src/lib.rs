@@ -10,6 +10,7 @@ mod claim;
 mod complaint;
 pub mod datagram;
 mod encoding;
+mod entry_address;
 mod key;
 mod known_tip;
 pub mod message;
@@ -35,6 +36,7 @@ pub use attestation::{
     RelayedAttestations, SignedAttestation,
 };
 pub use complaint::{Complaint, NonceSeed};
+pub use entry_address::{EntryAddress, MAXIMUM_WEBSOCKET_MESSAGE_BYTES, WebSocketTarget};
 pub use key::{KeyPair, ParseKeyError, PublicKey, SigningKey, parse_keys};
 pub use known_tip::{KnownTip, MARKED_DETAILS_REQUEST, MAXIMUM_KNOWN_TIPS_BYTES, ProcessId, mark_nonce};
 pub use message::{Claim, ClaimDetails, Request, Response, SendRefusal, decode, encode};

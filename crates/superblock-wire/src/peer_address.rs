@@ -52,6 +52,12 @@ pub enum ParsePeerError {
     Host(String),
     #[error("peer has the invalid port {0:?}: expected 1 to 65535")]
     Port(String),
+    #[error(
+        "peer has the URL {0:?}: expected host:port, because only an entry can have a ws:// or wss:// address"
+    )]
+    UnexpectedUrl(String),
+    #[error("entry has the invalid URL {url:?}: {cause}")]
+    Url { url: String, cause: String },
 }
 
 impl PeerAddress {
@@ -68,6 +74,11 @@ impl PeerAddress {
     /// Returns the form that nodes exchange with each other.
     pub fn remove_signing_key(self) -> Self {
         Self { signing_key: None, ..self }
+    }
+
+    /// Returns the text before the `@`.
+    pub(crate) fn format_keys(&self) -> String {
+        format!("{}{}", self.key, self.signing_key.map(|key| key.to_string()).unwrap_or_default())
     }
 
     /// Returns the IP address and port, unless the host is a name.
@@ -130,6 +141,9 @@ impl FromStr for PeerAddress {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let create_form_error = || ParsePeerError::Form(text.to_owned());
         let (key, endpoint) = text.trim().split_once('@').ok_or_else(create_form_error)?;
+        if endpoint.contains("://") {
+            return Err(ParsePeerError::UnexpectedUrl(endpoint.to_owned()));
+        }
         let (host, port) =
             endpoint.rsplit_once(':').filter(|_| !endpoint.ends_with(']')).ok_or_else(create_form_error)?;
         let (key, signing_key) = parse_keys(key).map_err(ParsePeerError::Key)?;
@@ -144,7 +158,6 @@ impl FromStr for PeerAddress {
 
 impl fmt::Display for PeerAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let signing_key = self.signing_key.map(|key| key.to_string()).unwrap_or_default();
-        write!(formatter, "{}{signing_key}@{}:{}", self.key, self.host, self.port)
+        write!(formatter, "{}@{}:{}", self.format_keys(), self.host, self.port)
     }
 }

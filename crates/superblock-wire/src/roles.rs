@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PeerAddress, PublicKey, count_peers, relay::shorten_key};
+use crate::{EntryAddress, PeerAddress, PublicKey, count_peers, relay::shorten_key};
 
 /// The most monitor keys of one list.
 pub const MAXIMUM_MONITOR_COUNT: usize = 7;
@@ -18,7 +18,7 @@ pub struct Roles {
     pub monitors: Vec<PeerAddress>,
     /// Wallets ask them first for attestations. They are trusted for nothing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub entries: Vec<PeerAddress>,
+    pub entries: Vec<EntryAddress>,
 }
 
 /// The roles of a list contradict each other or its peers.
@@ -44,14 +44,32 @@ impl Roles {
         self.monitors.is_empty() && self.entries.is_empty()
     }
 
+    /// Returns the keys of all entries, also of those that have only a WebSocket.
+    pub fn list_entry_keys(&self) -> BTreeSet<PublicKey> {
+        self.entries.iter().map(|entry| entry.node.key).collect()
+    }
+
+    /// Returns the addresses at which entries serve TCP and UDP.
+    pub fn list_direct_entries(&self) -> Vec<PeerAddress> {
+        self.entries.iter().filter_map(EntryAddress::as_direct_address).cloned().collect()
+    }
+
+    /// Removes the monitors and entries that have the key of one of `peers`.
+    pub fn remove_peers(&mut self, peers: &[PeerAddress]) {
+        let is_kept = |address: &PeerAddress| peers.iter().all(|peer| peer.key != address.key);
+        self.monitors.retain(is_kept);
+        self.entries.retain(|entry| is_kept(&entry.node));
+    }
+
     /// Checks the roles of a list with `peers`.
     pub fn check(&self, peers: &[PeerAddress]) -> Result<(), RoleError> {
         let monitor_count = count_peers(&self.monitors);
         if monitor_count > MAXIMUM_MONITOR_COUNT {
             return Err(RoleError::TooManyMonitors(monitor_count));
         }
-        let keys = [peers, &self.monitors, &self.entries]
+        let [peer_keys, monitor_keys] = [peers, &self.monitors]
             .map(|addresses| BTreeSet::from_iter(addresses.iter().map(|address| address.key)));
+        let keys = [peer_keys, monitor_keys, self.list_entry_keys()];
         let mut keys_by_prefix = BTreeMap::new();
         for &key in keys.iter().flatten() {
             match keys_by_prefix.insert(shorten_key(&key), key) {

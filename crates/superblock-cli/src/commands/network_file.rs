@@ -72,12 +72,16 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let mut members = list_members(&network.peers, &network.roles);
     let new_members =
         complete_members(&arguments.roles.list_members(&arguments.peers), &members, &directories)?;
-    members.retain(|old| new_members.iter().all(|new| (new.role, new.peer.key) != (old.role, old.peer.key)));
+    members.retain(|old| {
+        new_members.iter().all(|new| (new.role, new.address.node.key) != (old.role, old.address.node.key))
+    });
     let is_displaced = |old: &mut Member| {
-        new_members.iter().any(|new| new.peer.key != old.peer.key && has_same_endpoint(&new.peer, &old.peer))
+        new_members.iter().any(|new| {
+            new.address.node.key != old.address.node.key && has_same_endpoint(&new.address, &old.address)
+        })
     };
-    for Member { peer, .. } in members.extract_if(.., is_displaced) {
-        tracing::warn!("replaced the key {} at {}:{}", peer.key, peer.host, peer.port);
+    for Member { address, .. } in members.extract_if(.., is_displaced) {
+        tracing::warn!("replaced the key {} at {}", address.node.key, address.format_endpoint());
     }
     (network.peers, network.roles) = split_members(&[members, new_members].concat());
     network.roles.check(&network.peers)?;
@@ -96,7 +100,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
             "peer_count": count_peers(peers),
             "address_count": peers.len(),
             "monitor_count": count_peers(&roles.monitors),
-            "entry_count": count_peers(&roles.entries),
+            "entry_count": roles.list_entry_keys().len(),
             "minimum_work": minimum_work.to_string(),
             "minimum_list_version": minimum_list_version,
         }),

@@ -34,7 +34,7 @@ use crate::output::{ExitStatus, Output};
     superblock node --network history/network.toml --data-directory history --listen 127.0.0.1:7400 --mine\n  \
     superblock node --config /etc/superblock/node.toml")]
 pub struct Arguments {
-    /// A TOML file with the settings below, spelled with underscores (`peers` for --peer). Flags
+    /// A TOML file with the settings below, spelled with underscores (`peers` for --peer, `trusted_proxies` for --trusted-proxy). Flags
     /// override it, and its paths are relative to its own directory.
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -141,8 +141,10 @@ fn describe_node(node: &Node) -> (Value, String) {
     let (peer, tip) = (node.address(), node.handle().load_snapshot().tip());
     let http_url = node.http_address().map(|address| format!("http://{address}"));
     let http_line = http_url.as_ref().map(|url| format!("HTTP API: {url}")).unwrap_or_default();
-    let text = format!("Listening as {peer} at height {}\n{http_line}", tip.height);
-    (json!({ "peer": peer, "http": http_url, "tip": tip }), text)
+    let public_url = node.public_http_address().map(|address| format!("http://{address}"));
+    let public_line = public_url.as_ref().map(|url| format!("Public HTTP: {url}\n")).unwrap_or_default();
+    let text = format!("Listening as {peer} at height {}\n{public_line}{http_line}", tip.height);
+    (json!({ "peer": peer, "http": http_url, "public_http": public_url, "tip": tip }), text)
 }
 
 /// Starts a thread that prints one result, because standard output can block too.

@@ -85,6 +85,24 @@ fn monitors_and_entries_attest_a_sync_and_a_load() {
 }
 
 #[test]
+fn a_wallet_skips_an_entry_that_has_only_a_websocket() {
+    let workspace = Workspace::new();
+    let (_devnet, manifest) = workspace
+        .start_server("devnet --directory net --blocks 100 --nodes 3 --entries 1 --websocket --no-mine");
+    let entry = &list_nodes(&manifest)[3];
+    let url = entry["public_http"].as_str().unwrap();
+    let network_text = String::from_utf8(workspace.read_file("net/network.toml")).unwrap();
+    assert!(network_text.contains(&format!("@{}\"", url.replace("http", "ws"))), "{network_text}");
+    assert_eq!(fetch_body(&serde_json::json!({ "http": url }), "/live").unwrap(), b"live\n");
+    assert_eq!(workspace.run_json(SYNC_COMMAND, 0)["tip"], fetch_tip(entry).unwrap());
+    workspace.run_command("peer-list check --network net/network.toml", 0);
+    for line in ["superblock_listed 1", "superblock_refused_connections_total{reason=\"invalid\"} 0"] {
+        assert!(crate::support::has_metric(entry, line), "{line}");
+    }
+    workspace.assert_error("devnet --directory other --entries 0 --websocket", &["at least 1 entry"]);
+}
+
+#[test]
 fn nodes_relay_for_more_than_their_seeds_and_reload_the_network_file() {
     let workspace = Workspace::new();
     let (_devnet, manifest) =

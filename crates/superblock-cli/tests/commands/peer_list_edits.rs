@@ -32,7 +32,7 @@ fn list_ports(roles: [&[PeerAddress]; 3]) -> Value {
 /// Returns the ports of the peers, the monitors and the entries of `peers.toml`.
 fn read_ports(workspace: &Workspace) -> Value {
     let list = read_list(workspace);
-    list_ports([&list.peers, &list.roles.monitors, &list.roles.entries])
+    list_ports([&list.peers, &list.roles.monitors, &list.roles.list_direct_entries()])
 }
 
 #[test]
@@ -88,12 +88,34 @@ fn a_wrong_edit_changes_nothing() {
 }
 
 #[test]
+fn only_an_entry_can_have_urls() {
+    let (workspace, [peer, entry, ..]) = create_workspace();
+    let [first_url, second_url] =
+        ["wss://a.example/a", "wss://a.example/b"].map(|url| entry.replace("a.example:2", url));
+    let command = "network-file --network network.toml --output network.toml";
+    workspace.run_command(&format!("{command} --peer {peer} --entry {entry} --entry {first_url}"), 0);
+    let report = workspace.run_json(&format!("{SIGN_COMMAND} --remove {first_url} --entry {second_url}"), 0);
+    assert_eq!(report["added"], json!([{ "role": "entry", "peer": second_url }]));
+    assert_eq!(report["entry_count"], 1);
+    assert_eq!(json!(read_list(&workspace).roles.entries), json!([entry, second_url]));
+    workspace.assert_error(&format!("{SIGN_COMMAND} --entry {second_url}"), &["twice"]);
+    for (flag, url, expected_text) in [
+        ("--peer", first_url.clone(), "only an entry"),
+        ("--monitor", first_url.clone(), "only an entry"),
+        ("--entry", first_url.replace("wss", "https"), "ws or wss"),
+    ] {
+        let output = workspace.run_command(&format!("{command} {flag} {url}"), 2);
+        assert!(output.stderr.contains(expected_text), "{}", output.stderr);
+    }
+}
+
+#[test]
 fn a_network_file_has_roles_and_is_the_base_of_the_first_list() {
     let (workspace, [first, second, monitor, entry, _]) = create_workspace();
     let command = "network-file --network network.toml --output network.toml";
     let read_network_ports = || {
         let network = NetworkFile::load(&workspace.get_path("network.toml")).unwrap();
-        list_ports([&network.peers, &network.roles.monitors, &network.roles.entries])
+        list_ports([&network.peers, &network.roles.monitors, &network.roles.list_direct_entries()])
     };
     workspace.run_command(&format!("{command} --peer {first} --monitor {monitor} --entry {entry}"), 0);
     workspace.run_command(&format!("{command} --monitor {}@a.example:6", &monitor[..64]), 0);

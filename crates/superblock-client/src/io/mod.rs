@@ -133,8 +133,8 @@ impl Session {
 
     /// Adds the monitors and entries of the list to a new session.
     pub fn with_roles(mut self, roles: &Roles) -> Self {
-        self.role_counts =
-            [&roles.monitors, &roles.entries].map(|addresses| self.directory.add_role(addresses));
+        self.role_counts = [&roles.monitors, &roles.list_direct_entries()]
+            .map(|addresses| self.directory.add_role(addresses));
         self
     }
 

@@ -70,6 +70,8 @@ pub struct DevnetOptions {
     pub monitors: RoleOptions,
     /// The entries, which follow the monitors.
     pub entries: RoleOptions,
+    /// Whether each entry is listed only by a `ws://` address.
+    pub uses_websocket: bool,
     /// The mean time between blocks of all honest peers together; `None` disables mining.
     pub mining_interval: Option<Duration>,
 }
@@ -106,6 +108,7 @@ impl DevnetOptions {
             adversaries: Vec::new(),
             monitors: RoleOptions::default(),
             entries: RoleOptions::default(),
+            uses_websocket: false,
             mining_interval: None,
         }
     }
@@ -125,6 +128,9 @@ pub struct ManifestNode {
     pub role: Role,
     /// The node's key and address.
     pub peer: PeerAddress,
+    /// The base URL of the listener for the public, if the node has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_http: Option<String>,
     /// The base URL of the HTTP API.
     pub http: String,
     /// The process id when the manifest was built.
@@ -173,6 +179,10 @@ impl Devnet {
             node_count == peer_count || node_count <= MAXIMUM_RELAYED_NODE_COUNT,
             "node count is {node_count}, expected at most {MAXIMUM_RELAYED_NODE_COUNT} with monitors or entries"
         );
+        ensure!(
+            !options.uses_websocket || (entry_count > 0 && options.entries.adversaries.is_empty()),
+            "websocket is set with {entry_count} entries, expected at least 1 entry and no hostile one"
+        );
         let directory = std::path::absolute(&options.directory)?;
         ensure!(directory.to_str().is_some(), "devnet directory {} is not valid UTF-8", directory.display());
         let lock_file = lock_directory(&directory)?;
@@ -203,7 +213,10 @@ impl Devnet {
         devnet.network.peers = devnet.list_addresses(0..peer_count);
         devnet.network.roles = Roles {
             monitors: devnet.list_addresses(peer_count..peer_count + monitor_count),
-            entries: devnet.list_addresses(peer_count + monitor_count..node_count),
+            entries: devnet.nodes[peer_count + monitor_count..]
+                .iter()
+                .map(DevnetNode::to_entry_address)
+                .collect(),
         };
         let has_list = node_count <= MAXIMUM_RELAYED_NODE_COUNT;
         let peers = if has_list { devnet.network.peers.clone() } else { Vec::new() };
@@ -262,6 +275,9 @@ impl Devnet {
         let arguments =
             vec![format_path(&options.executable), subcommand.into(), "--network".into(), network_path];
         let mut node = DevnetNode::prepare(role, arguments, node_directory, self.process_group.clone())?;
+        if role == Role::Entry && options.uses_websocket {
+            node.add_public_listener()?;
+        }
         let data_directory = node.get_data_directory();
         match adversary {
             None => {
@@ -384,6 +400,7 @@ impl Devnet {
         let describe_node = |node: &DevnetNode| ManifestNode {
             role: node.role,
             peer: node.peer_address().clone(),
+            public_http: node.get_public_http_url(),
             http: node.get_http_url(),
             pid: node.get_pid(),
             data_directory: node.get_data_directory(),

@@ -19,7 +19,7 @@ use superblock_net::{StoredFile, load_or_generate_key};
 use superblock_testkit::{
     adversary::Schedule, generator::NETWORK_FILE_NAME, interrupt::Interrupt, port::ReservedPort,
 };
-use superblock_wire::{NetworkFile, PeerAddress};
+use superblock_wire::{EntryAddress, NetworkFile, PeerAddress, WebSocketTarget};
 
 use super::{log_pipe::LogPipe, process_group::ProcessGroup};
 use crate::http::{fetch_body, find_metric_value, put_json};
@@ -105,8 +105,13 @@ pub struct DevnetNode {
     directory: PathBuf,
     peer_address: PeerAddress,
     ports: [ReservedPort; 2],
+    public_port: Option<ReservedPort>,
     process: Option<Child>,
     process_group: Arc<ProcessGroup>,
+}
+
+fn reserve_port() -> anyhow::Result<ReservedPort> {
+    ReservedPort::reserve().context("cannot reserve a loopback port")
 }
 
 impl DevnetNode {
@@ -121,7 +126,6 @@ impl DevnetNode {
         fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
         let key_path = directory.join(KEY_FILE_NAME);
         let key_pair = load_or_generate_key(&key_path)?;
-        let reserve_port = || ReservedPort::reserve().context("cannot reserve a loopback port");
         let ports = [reserve_port()?, reserve_port()?];
         arguments.extend(["--key-file".to_owned(), key_path.display().to_string()]);
         for (flag, port) in ["--listen", "--http"].into_iter().zip(&ports) {
@@ -138,9 +142,32 @@ impl DevnetNode {
             directory,
             peer_address,
             ports,
+            public_port: None,
             process: None,
             process_group,
         })
+    }
+
+    /// Reserves a port for `--public-http`, and appends that flag.
+    pub(super) fn add_public_listener(&mut self) -> anyhow::Result<()> {
+        let port = self.public_port.insert(reserve_port()?);
+        self.arguments.extend(["--public-http".to_owned(), port.address().to_string()]);
+        Ok(())
+    }
+
+    /// Returns the base URL of the listener for the public, if the node has one.
+    pub fn get_public_http_url(&self) -> Option<String> {
+        self.public_port.as_ref().map(|port| format!("http://{}", port.address()))
+    }
+
+    /// Returns the address of the node's WebSocket if it has one, and otherwise [`Self::peer_address`].
+    pub(super) fn to_entry_address(&self) -> EntryAddress {
+        let node = self.peer_address.clone();
+        let Some(public_port) = &self.public_port else { return node.into() };
+        EntryAddress {
+            node: PeerAddress { port: public_port.address().port(), ..node },
+            websocket: Some(WebSocketTarget { uses_tls: false, path: String::new() }),
+        }
     }
 
     /// Saves two descriptors. A client's UDP socket can then take the node's port while it is down.

@@ -78,10 +78,13 @@ impl AddressBook {
             extra_delays.insert(resolve_address(&machine.address)?, machine.extra_delay);
         }
         let resolve_all =
-            |addresses: &[PeerAddress]| addresses.iter().map(resolve_address).collect::<Result<_, _>>();
-        let roles = Roles { monitors: resolve_all(&roles.monitors)?, entries: resolve_all(&roles.entries)? };
+            |addresses: &[PeerAddress]| addresses.iter().map(resolve_address).collect::<Result<Vec<_>, _>>();
+        let entry_keys = roles.list_entry_keys();
+        let entries = resolve_all(&roles.list_direct_entries())?.into_iter().map(Into::into).collect();
+        let roles = Roles { monitors: resolve_all(&roles.monitors)?, entries };
         machines.retain(|machine| {
-            roles.monitors.iter().chain(&roles.entries).all(|other| other.key != machine.address.key)
+            let key = machine.address.key;
+            roles.monitors.iter().all(|monitor| monitor.key != key) && !entry_keys.contains(&key)
         });
         let mut monitors = roles.monitors.clone();
         monitors.sort_by_key(|monitor| monitor.key);

@@ -90,6 +90,9 @@ pub struct NodeSettings {
     /// The number of entries, hostile ones included.
     #[serde(default, rename = "entries")]
     pub entry_count: usize,
+    /// Whether each entry is listed only by a `ws://` address.
+    #[serde(default, rename = "websocket")]
+    pub uses_websocket: bool,
     /// The cores to which `taskset` pins each honest node. Nodes share cores if the machine has too few.
     pub core_count: Option<usize>,
     /// The busy threads that compete with a node for each of those cores.

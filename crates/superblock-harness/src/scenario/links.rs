@@ -34,13 +34,7 @@ impl NodeLinks {
         for (source, node) in devnet.nodes.iter_mut().enumerate() {
             let mut addresses = Vec::from_iter(&mut node.peers);
             if let Some(network) = &mut node.network {
-                addresses.extend(
-                    network
-                        .peers
-                        .iter_mut()
-                        .chain(&mut network.roles.monitors)
-                        .chain(&mut network.roles.entries),
-                );
+                addresses.extend(network.peers.iter_mut().chain(&mut network.roles.monitors));
             }
             for address in addresses {
                 let target = listed_addresses.iter().position(|listed| listed == address);

@@ -53,6 +53,7 @@ pub fn run_scenario(scenario: &Scenario, paths: &RunPaths, interrupt: &Interrupt
         adversaries: peers.adversaries,
         monitors: scenario.build_role_options(ListedRole::Monitor),
         entries: scenario.build_role_options(ListedRole::Entry),
+        uses_websocket: scenario.nodes.uses_websocket,
         mining_interval: scenario.chain.mining_interval,
         ..DevnetOptions::new(&paths.executable, &paths.directory, history, peers.honest_count)
     };

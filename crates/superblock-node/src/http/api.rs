@@ -59,13 +59,18 @@ pub(super) async fn get_status(State(state): State<Arc<HttpState>>) -> Json<Stat
     })
 }
 
+/// Returns the status of `/health`, and its first line.
+pub(crate) fn describe_readiness(node: &crate::NodeHandle) -> (StatusCode, String) {
+    match node.find_unready_reason(&node.load_snapshot()) {
+        None => (StatusCode::OK, "ready".to_owned()),
+        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "syncing".to_owned()),
+    }
+}
+
 /// The first line is the readiness, and each further line one problem.
 pub(super) async fn get_health(State(state): State<Arc<HttpState>>) -> (StatusCode, String) {
-    let (status, readiness) = match state.node.find_unready_reason(&state.node.load_snapshot()) {
-        None => (StatusCode::OK, "ready"),
-        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "syncing"),
-    };
-    let lines = [readiness.to_owned()].into_iter().chain(state.node.problems().describe_problems());
+    let (status, readiness) = describe_readiness(&state.node);
+    let lines = [readiness].into_iter().chain(state.node.problems().describe_problems());
     (status, lines.map(|line| line + "\n").collect())
 }
 

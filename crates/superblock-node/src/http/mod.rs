@@ -33,6 +33,7 @@ use prometheus_client::registry::Registry;
 use superblock_chain::payload::MAXIMUM_TRANSACTION_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 
+pub(crate) use self::api::describe_readiness;
 use self::{error::ApiError, status_page::TrafficHistory};
 use crate::{
     NodeHandle,
@@ -68,6 +69,7 @@ pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: Server
         .route("/", get(status_page::get_status_page))
         .route("/block", get(status_page::get_block_page))
         .route("/health", get(api::get_health))
+        .route("/live", get(async || "live\n"))
         .route("/metrics", get(metrics::get_metrics))
         .route("/v1/status", get(api::get_status))
         .route("/v1/blocks/{block}", get(api::get_block))
@@ -89,7 +91,11 @@ pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: Server
         .with_state(state.clone());
     let table = ConnectionTable::new(fit_reserved_count(CONNECTION_LIMIT), 0, TableMetrics::default());
     tokio::join!(
-        accept_connections(listener, table, |stream, slot| serve_connection(router.clone(), stream, slot)),
+        accept_connections(listener, table.into(), |stream, slot| serve_connection(
+            router.clone(),
+            stream,
+            slot
+        )),
         state.traffic.record_samples(),
     );
 }

@@ -86,14 +86,11 @@ pub(crate) struct ActiveList {
 }
 
 impl ActiveList {
-    /// Returns the peers, the monitors and the entries.
+    /// Returns the peers, the monitors and the entries. No node dials an entry's address, which may be a WebSocket's.
     pub(crate) fn list_addresses(&self) -> impl Iterator<Item = (Role, &PeerAddress)> {
-        let groups = [
-            (Role::Peer, &*self.peers),
-            (Role::Monitor, &self.roles.monitors),
-            (Role::Entry, &self.roles.entries),
-        ];
-        groups.into_iter().flat_map(|(role, addresses)| std::iter::repeat(role).zip(addresses))
+        let groups = [(Role::Peer, &*self.peers), (Role::Monitor, &self.roles.monitors)];
+        let entries = self.roles.entries.iter().map(|entry| (Role::Entry, &entry.node));
+        groups.into_iter().flat_map(|(role, addresses)| std::iter::repeat(role).zip(addresses)).chain(entries)
     }
 
     pub(crate) fn find_role(&self, key: &PublicKey) -> Option<Role> {
@@ -155,9 +152,7 @@ impl PeerListStore {
                 roles = served.verified.roles.clone();
             }
         }
-        for addresses in [&mut roles.monitors, &mut roles.entries] {
-            addresses.retain(|address| peers.iter().all(|peer| peer.key != address.key));
-        }
+        roles.remove_peers(&peers);
         self.active.send_replace(Arc::new(ActiveList { peers, roles }));
     }
 

@@ -19,7 +19,11 @@ use superblock_wire::{
     noise::MAXIMUM_MESSAGE_LENGTH,
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
 };
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    time::timeout,
+};
 
 use super::{
     Server,
@@ -64,6 +68,8 @@ enum CloseReason {
     RelayedPeerCount { count: usize, limit: usize },
     #[error("the relay has reached its limit of unanswered requests")]
     RelayFull,
+    #[error("a node tried to join the peer network through a WebSocket")]
+    PeerOverWebSocket,
 }
 
 impl CloseReason {
@@ -74,9 +80,11 @@ impl CloseReason {
             Self::Respond(RespondError::Read(superblock_chain::ReadError::Corrupt { .. })) => {
                 Refusal::ReadError
             }
-            Self::Transport(_) | Self::Decode(_) | Self::Respond(_) | Self::RelayedPeerCount { .. } => {
-                Refusal::Invalid
-            }
+            Self::Transport(_)
+            | Self::Decode(_)
+            | Self::Respond(_)
+            | Self::RelayedPeerCount { .. }
+            | Self::PeerOverWebSocket => Refusal::Invalid,
             Self::RelayFull => Refusal::Overload,
             Self::ReadTimeout(_) | Self::WriteTimeout(_) => Refusal::Timeout,
             Self::Quota { .. } => Refusal::Quota,
@@ -84,8 +92,29 @@ impl CloseReason {
     }
 }
 
+/// The byte stream of a client. The default methods are those of a WebSocket.
+pub(super) trait ClientStream: AsyncRead + AsyncWrite + Send + Sized + 'static {
+    /// Each connection would otherwise keep one version of its listener's filter in the kernel's memory.
+    fn detach_filter(&self) {}
+
+    /// Returns `connection` if the peer network can take it over.
+    fn into_peer_connection(_connection: Connection<Self>) -> Option<Connection> {
+        None
+    }
+}
+
+impl ClientStream for TcpStream {
+    fn detach_filter(&self) {
+        detach_filter(self.into());
+    }
+
+    fn into_peer_connection(connection: Connection) -> Option<Connection> {
+        Some(connection)
+    }
+}
+
 /// Serves a connection under the scheduler.
-pub(super) async fn serve(server: Arc<Server>, stream: TcpStream, slot: ConnectionSlot) {
+pub(super) async fn serve(server: Arc<Server>, stream: impl ClientStream, slot: ConnectionSlot) {
     let source = get_source(slot.remote_address());
     let create_future = |promotion| serve_and_report(server.clone(), stream, slot, promotion);
     if !server.scheduler.run_connection(source, create_future).await {
@@ -95,7 +124,7 @@ pub(super) async fn serve(server: Arc<Server>, stream: TcpStream, slot: Connecti
 
 async fn serve_and_report(
     server: Arc<Server>,
-    stream: TcpStream,
+    stream: impl ClientStream,
     mut slot: ConnectionSlot,
     promotion: Promotion,
 ) {
@@ -110,14 +139,13 @@ async fn serve_and_report(
 }
 
 /// Returns `Ok` only after a wait, or a hand-over to the peer network.
-async fn serve_connection(
+async fn serve_connection<S: ClientStream>(
     server: &Arc<Server>,
-    stream: TcpStream,
+    stream: S,
     slot: &mut ConnectionSlot,
     promotion: Promotion,
 ) -> Result<(), CloseReason> {
-    // Each connection would otherwise keep one version of its listener's filter in the kernel's memory.
-    detach_filter((&stream).into());
+    stream.detach_filter();
     let limits = &server.limits;
     let reception = EncryptedRequest::receive(stream, MAXIMUM_REQUEST_BYTES, ByteCounter::default());
     let encrypted_request = timeout(limits.idle_timeout, reception)
@@ -131,6 +159,7 @@ async fn serve_connection(
         let connection = timeout(limits.write_timeout, incoming.respond(&[[]]))
             .await
             .map_err(|_| CloseReason::WriteTimeout(limits.write_timeout))??;
+        let connection = S::into_peer_connection(connection).ok_or(CloseReason::PeerOverWebSocket)?;
         let _context = server.node_runtime.enter();
         let connection = connection.move_to_current_runtime().map_err(TransportError::from)?;
         server.node.accept_peer(connection, slot.remote_address());
@@ -203,7 +232,7 @@ struct Session<'a> {
 impl Session<'_> {
     async fn answer_next(
         &mut self,
-        connection: &mut Connection,
+        connection: &mut Connection<impl ClientStream>,
         slot: &mut ConnectionSlot,
     ) -> Result<Vec<Vec<u8>>, CloseReason> {
         if !self.queued_requests.is_empty() {

@@ -115,7 +115,7 @@ impl SharedTable {
     }
 }
 
-/// The open connections of one listener. Dropping it ends all of them.
+/// The open connections of one service. Dropping it ends all of them.
 pub(crate) struct ConnectionTable(Arc<SharedTable>);
 
 impl ConnectionTable {
@@ -191,11 +191,17 @@ impl ConnectionSlot {
         self.address
     }
 
+    /// Counts this connection toward the source of `address`, which a trusted proxy has named.
+    pub(super) fn set_remote_address(&mut self, address: SocketAddr) {
+        self.address = address;
+        self.record_activity(0);
+    }
+
     /// Makes this connection the most recently active, with `unsent_byte_count` bytes buffered.
     pub(crate) fn record_activity(&mut self, unsent_byte_count: usize) {
         let mut state = self.table.state.lock();
         let Some(entry) = state.remove(self.sequence) else { return };
-        self.sequence = state.insert(entry);
+        self.sequence = state.insert(Entry { source: get_source(self.address), ..entry });
         while let Some(victim) =
             state.unsent_bytes.find_victim(unsent_byte_count, self.table.unsent_byte_limit)
         {

@@ -19,6 +19,8 @@ pub struct ServerLimits {
     /// The time that a request of an established connection waits before that is closed. With
     /// `handshake_queue_timeout`, it adds up to the 5 s that a client waits.
     pub read_queue_timeout: Duration,
+    /// The time in which the request of a public HTTP connection must arrive and be answered.
+    pub upgrade_timeout: Duration,
     /// The time in which the whole next request must arrive.
     pub idle_timeout: Duration,
     /// The time in which the client must read the responses to one request.
@@ -46,6 +48,7 @@ impl Default for ServerLimits {
             unsent_byte_count: 32 << 20,
             handshake_queue_timeout: Duration::from_secs(3),
             read_queue_timeout: Duration::from_secs(2),
+            upgrade_timeout: Duration::from_secs(10),
             idle_timeout: Duration::from_secs(30),
             write_timeout: Duration::from_secs(30),
             connection_lifetime: Duration::from_secs(300),

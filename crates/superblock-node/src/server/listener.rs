@@ -3,9 +3,11 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    sync::Arc,
     time::Duration,
 };
 
+use ipnet::IpNet;
 use socket2::SockRef;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
@@ -30,6 +32,8 @@ pub struct ServerSockets {
     pub(super) listener: TcpListener,
     pub(super) datagram_socket: BoundSocket,
     address: SocketAddr,
+    /// The HTTP listener for the public, and its trusted proxies.
+    pub(super) public_http: Option<(TcpListener, Vec<IpNet>)>,
     /// The local IP address of the sockets that ask other nodes for claims.
     pub(crate) source_ip: Option<IpAddr>,
 }
@@ -42,10 +46,15 @@ impl ServerSockets {
             let address = listener.local_addr()?;
             let datagram_socket = BoundSocket::bind(address)
                 .map_err(|cause| io::Error::new(cause.kind(), format!("UDP: {cause}")))?;
-            Ok(Self { listener, datagram_socket, address, source_ip: None })
+            Ok(Self { listener, datagram_socket, address, public_http: None, source_ip: None })
         };
         let retry_count = if address.port() == 0 { FREE_PORT_ATTEMPT_COUNT - 1 } else { 0 };
         (0..retry_count).find_map(|_| bind_once().ok()).map_or_else(bind_once, Ok)
+    }
+
+    /// Also serves the WebSocket, `/health` and `/live` on `listener`. Only `trusted_proxies` can name a client's address.
+    pub fn add_public_listener(&mut self, listener: TcpListener, trusted_proxies: Vec<IpNet>) {
+        self.public_http = Some((listener, trusted_proxies));
     }
 
     /// Returns the bound address.
@@ -74,10 +83,10 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(listener)
 }
 
-/// Spawns `serve` for each connection. A task ends when `table` evicts it or this future is dropped.
+/// Spawns `serve` for each connection. A task ends when `table` evicts it or is dropped.
 pub(crate) async fn accept_connections<F>(
     listener: TcpListener,
-    table: ConnectionTable,
+    table: Arc<ConnectionTable>,
     serve: impl Fn(TcpStream, ConnectionSlot) -> F,
 ) where
     F: Future<Output = ()> + Send + 'static,

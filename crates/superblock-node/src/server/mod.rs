@@ -22,6 +22,7 @@ mod metrics;
 mod monitor;
 #[cfg(target_os = "linux")]
 mod netlink;
+mod public_http;
 mod relay;
 mod repeat_counter;
 mod scheduler;
@@ -32,6 +33,7 @@ mod source_filter;
 mod starvation;
 mod subnets;
 mod tip_cache;
+mod websocket;
 mod workers;
 
 use std::{
@@ -182,6 +184,14 @@ fn spawn_tasks(
         ListedMachines(server.clone()),
         sockets.source_ip,
     ));
+    let table = Arc::new(table);
+    if let Some((listener, trusted_proxies)) = sockets.public_http {
+        let (listener, server) = (TcpListener::from_std(listener.into_std()?)?, server.clone());
+        let trusted_proxies = Arc::<[_]>::from(trusted_proxies);
+        tasks.spawn(listener::accept_connections(listener, table.clone(), move |stream, slot| {
+            public_http::serve(server.clone(), trusted_proxies.clone(), stream, slot)
+        }));
+    }
     let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
     tasks.spawn(listener::accept_connections(listener, table, move |stream, slot| {
         server.socket_load.record_accept(get_source(slot.remote_address()));

@@ -39,7 +39,7 @@ async fn request_data(client: &Client<'_>, status: EntryStatus, follows_loss: bo
 }
 
 /// Starts sessions until one has to wait for a second.
-async fn fetch_ticket(client: &Client<'_>) -> EntryStatus {
+pub async fn fetch_ticket(client: &Client<'_>) -> EntryStatus {
     let search = async {
         loop {
             let status = send_hello(client).await;

@@ -10,6 +10,7 @@ mod http;
 mod limits;
 mod monitor_page;
 mod peer_list;
+mod public_http;
 mod relay;
 mod requests;
 mod transactions;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod datagram;
+mod entry_address;
 mod fixture;
 mod known_tips;
 mod messages;

@@ -118,9 +118,12 @@ fn build_vectors() -> Value {
     let [monitors, entries] = [4, 5].map(|byte| {
         vec![PeerAddress::from_key_pair(&create_key_pair(byte), ([127, 0, 0, byte], 7400).into())]
     });
-    let list_with_roles = PeerList { roles: Roles { monitors, entries }, ..list.clone() }
-        .sign(genesis_hash, &key_pair)
-        .unwrap();
+    let list_with_roles = PeerList {
+        roles: Roles { monitors, entries: entries.into_iter().map(Into::into).collect() },
+        ..list.clone()
+    }
+    .sign(genesis_hash, &key_pair)
+    .unwrap();
     let rotations = [1, 2].map(|byte| {
         KeyRotation::sign(&genesis_hash, &create_key_pair(byte), &create_key_pair(byte + 1).signing_key())
     });

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::Context;
+use ipnet::IpNet;
 use serde::Deserialize;
 use superblock_chain::Hash;
 use superblock_net::{StoredFile, read_text_file};
@@ -34,6 +35,13 @@ pub struct Settings {
     /// Serve the HTTP API, which has no authentication [without a value: 127.0.0.1:7401].
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:7401")]
     pub http: Option<SocketAddr>,
+    /// Serve the public a WebSocket for wallets, /health and /live, and nothing else.
+    #[arg(long, value_name = "ADDRESS")]
+    pub public_http: Option<SocketAddr>,
+    /// The network of a proxy in front of --public-http, such as 127.0.0.1/32. Its X-Forwarded-For header then names
+    /// the wallet. Without this, all wallets behind a proxy have one address's share.
+    #[arg(long = "trusted-proxy", value_name = "CIDR")]
+    pub trusted_proxies: Vec<IpNet>,
     /// A key from `superblock key generate` [default: node.key in the data directory, created if missing].
     #[arg(long, value_name = "FILE")]
     pub key_file: Option<PathBuf>,
@@ -87,6 +95,12 @@ impl Settings {
             listen: self.listen.or(file.listen),
             peers: if self.peers.is_empty() { file.peers } else { self.peers },
             http: self.http.or(file.http),
+            public_http: self.public_http.or(file.public_http),
+            trusted_proxies: if self.trusted_proxies.is_empty() {
+                file.trusted_proxies
+            } else {
+                self.trusted_proxies
+            },
             key_file: self.key_file.or(resolve_path(file.key_file)),
             advertise: self.advertise.or(file.advertise),
             source_ip: self.source_ip.or(file.source_ip),
@@ -126,6 +140,8 @@ pub fn load_config(flags: &Settings, config_path: Option<&Path>) -> anyhow::Resu
         relayed_peers,
         listen_address,
         http_address: settings.http,
+        public_http_address: settings.public_http,
+        trusted_proxies: settings.trusted_proxies.clone(),
         peers: PeerConfig {
             is_discovery_enabled: !settings.no_discovery,
             advertised_address: settings.advertise,

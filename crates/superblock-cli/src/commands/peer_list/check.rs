@@ -67,7 +67,8 @@ async fn fetch_newest_list(prober: &Prober<'_>, shipped_network: &NetworkFile) -
     let mut network = shipped_network.clone();
     let (mut list, mut asked_peers) = (network.to_peer_list(), BTreeSet::new());
     loop {
-        let addresses = list.peers.iter().chain(&list.roles.entries);
+        let entries = list.roles.list_direct_entries();
+        let addresses = list.peers.iter().chain(&entries);
         let peers = Vec::from_iter(addresses.filter(|&peer| asked_peers.insert(peer.clone())).cloned());
         if peers.is_empty() || network.publisher.is_none() {
             return list;
@@ -168,7 +169,10 @@ async fn compare_chains(
 }
 
 async fn check_list(prober: &Prober<'_>, list: &PeerList) -> anyhow::Result<CheckReport> {
-    let members = list_members(&list.peers, &list.roles);
+    let mut members = list_members(&list.peers, &list.roles);
+    for member in members.extract_if(.., |member| member.address.websocket.is_some()) {
+        tracing::warn!("skipped the {member}, because the check uses only TCP and UDP");
+    }
     let resolved = stream::iter(&members).map(Machine::resolve_member).buffered(CONCURRENT_MACHINE_COUNT);
     let listed_machines = resolved.concat().await;
     let mut machines = probe_machines(prober, &listed_machines).await?;
@@ -192,7 +196,7 @@ async fn check_list(prober: &Prober<'_>, list: &PeerList) -> anyhow::Result<Chec
         version: list.version,
         peer_count: count_peers(&list.peers),
         monitor_count: count_peers(&list.roles.monitors),
-        entry_count: count_peers(&list.roles.entries),
+        entry_count: list.roles.list_entry_keys().len(),
         tip: tip.as_ref().ok().copied(),
         message: tip.err(),
         machines,

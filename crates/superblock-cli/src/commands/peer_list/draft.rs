@@ -10,8 +10,8 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use superblock_net::{FileAccess, read_text_file, write_atomically};
 use superblock_wire::{
-    KeyPair, KeyRotation, MAXIMUM_LIST_VERSION, NetworkFile, PeerAddress, PeerList, PeerListError, PublicKey,
-    SignedPeerList, SigningKey, count_peers, parse_keys,
+    EntryAddress, KeyPair, KeyRotation, MAXIMUM_LIST_VERSION, NetworkFile, PeerAddress, PeerList,
+    PeerListError, PublicKey, SignedPeerList, SigningKey, count_peers, parse_keys,
 };
 
 use super::nearby_files::{find_lists, find_network_file};
@@ -52,15 +52,15 @@ pub(super) struct ListArguments {
 #[derive(Clone)]
 struct Removal {
     key: PublicKey,
-    address: Option<PeerAddress>,
+    address: Option<EntryAddress>,
 }
 
 fn parse_removal(text: &str) -> anyhow::Result<Removal> {
     if !text.contains('@') {
         return Ok(Removal { key: parse_keys(text.trim())?.0, address: None });
     }
-    let address: PeerAddress = text.parse()?;
-    Ok(Removal { key: address.key, address: Some(address) })
+    let address: EntryAddress = text.parse()?;
+    Ok(Removal { key: address.node.key, address: Some(address) })
 }
 
 /// The files that the next list continues.
@@ -174,8 +174,9 @@ impl Draft {
             (self.read_current_members().unwrap_or_else(|_| network_members.clone()), Vec::new())
         };
         for Removal { key, address } in removals {
-            let is_removed = |Member { peer, .. }: &Member| {
-                peer.key == *key && address.as_ref().is_none_or(|address| has_same_endpoint(address, peer))
+            let is_removed = |Member { address: listed, .. }: &Member| {
+                listed.node.key == *key
+                    && address.as_ref().is_none_or(|address| has_same_endpoint(address, listed))
             };
             // The rest may be that of a private key.
             ensure!(current.iter().any(is_removed), "--remove {key:.8} matches no listed key or address");
@@ -276,7 +277,7 @@ impl Draft {
                 "peer_count": count_peers(peers),
                 "address_count": peers.len(),
                 "monitor_count": count_peers(&roles.monitors),
-                "entry_count": count_peers(&roles.entries),
+                "entry_count": roles.list_entry_keys().len(),
                 "version": version,
                 "genesis_hash": self.network.genesis_hash(),
                 "added": added,

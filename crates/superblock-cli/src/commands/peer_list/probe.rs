@@ -78,7 +78,8 @@ pub(super) struct MachineReport {
 impl Machine {
     /// Returns one machine for each address of `peer` that has a route from this host. If wallets would omit
     /// some, it returns all.
-    pub(super) async fn resolve_member(Member { role, peer }: &Member) -> Vec<Self> {
+    pub(super) async fn resolve_member(Member { role, address }: &Member) -> Vec<Self> {
+        let peer = &address.node;
         let mut addresses = match peer.host.clone() {
             // The addresses of `localhost` are one machine, whose node listens on either.
             Host::Name(name) if name != "localhost" => {

@@ -49,6 +49,9 @@ pub struct Arguments {
     /// The number of entries, beyond --nodes.
     #[arg(long = "entries", value_name = "COUNT", default_value_t = 0)]
     entry_count: usize,
+    /// List each entry only by a ws:// address.
+    #[arg(long = "websocket", requires = "entry_count")]
+    uses_websocket: bool,
     /// What the hostile nodes do.
     #[arg(long, value_name = "NAME", default_value = "superblock-fork")]
     strategy: Strategy,
@@ -90,6 +93,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         adversaries,
         monitors: RoleOptions::new(arguments.monitor_count),
         entries: RoleOptions::new(arguments.entry_count),
+        uses_websocket: arguments.uses_websocket,
         mining_interval: (!arguments.no_mine).then_some(arguments.mining_interval),
     };
     let interrupt = Interrupt::register_signals()?;

@@ -13,7 +13,8 @@ async fn set_roles(nodes: &[&Fixture], monitors: &[&PeerAddress], entries: &[&Pe
         [monitors, entries].map(|addresses| Vec::from_iter(addresses.iter().copied().cloned()));
     for node in nodes {
         let expected_count = monitors.len() - usize::from(monitors.contains(&node.address));
-        let roles = Roles { monitors: monitors.clone(), entries: entries.clone() };
+        let roles =
+            Roles { monitors: monitors.clone(), entries: entries.iter().cloned().map(Into::into).collect() };
         node.node
             .peer_list()
             .set_configured_peers(&NetworkFile { roles, ..NetworkFile::new(node.consensus.clone()) }, &[]);

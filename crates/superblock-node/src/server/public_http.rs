@@ -1,0 +1,116 @@
+//! The HTTP listener for the public: the WebSocket, `/health` and `/live`.
+//!
+//! A connection has one request, so it costs little more than its accept before the scheduler orders its work.
+//! See `journal/entries.md`.
+
+use std::{
+    convert::Infallible,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, OnceLock},
+};
+
+use hyper::{
+    HeaderMap, Method, Request, Response, StatusCode, body::Incoming, header, server::conn::http1,
+    service::service_fn,
+};
+use hyper_util::rt::TokioIo;
+use ipnet::IpNet;
+use tokio::{net::TcpStream, time::timeout};
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+
+use super::{Server, connection, connection_table::ConnectionSlot, metrics::Refusal, websocket};
+use crate::http::describe_readiness;
+
+/// The size limit of a request's headers.
+const MAXIMUM_HEADER_BYTES: usize = 8 << 10;
+
+/// Returns the last address in `X-Forwarded-For` that a trusted proxy has written. The client writes the earlier ones.
+fn find_client_ip(remote_ip: IpAddr, headers: &HeaderMap, trusted_proxies: &[IpNet]) -> IpAddr {
+    let lines = headers.get_all("x-forwarded-for").into_iter();
+    let hops = lines.flat_map(|line| line.as_bytes().split(|byte| *byte == b',')).rev();
+    let mut addresses = hops.map(|hop| {
+        let text = str::from_utf8(hop).ok()?.trim();
+        text.parse().or_else(|_| text.parse().map(|address: SocketAddr| address.ip())).ok()
+    });
+    let mut client_ip = remote_ip;
+    while trusted_proxies.iter().any(|network| network.contains(&client_ip.to_canonical()))
+        && let Some(Some(address)) = addresses.next()
+    {
+        client_ip = address;
+    }
+    client_ip
+}
+
+/// A proxy need not rewrite the path, so any other than those of the probes leads to the WebSocket.
+fn build_response(server: &Server, request: &Request<Incoming>) -> Response<String> {
+    let is_read = matches!(*request.method(), Method::GET | Method::HEAD);
+    let (status, text) = match request.uri().path() {
+        "/live" if is_read => (StatusCode::OK, "live".to_owned()),
+        "/health" if is_read => describe_readiness(&server.node),
+        _ if request.headers().contains_key(header::UPGRADE) => {
+            match create_response_with_body(request, String::new) {
+                Ok(response) => return response,
+                Err(error) => (StatusCode::BAD_REQUEST, error.to_string()),
+            }
+        }
+        _ => (StatusCode::NOT_FOUND, "expected a WebSocket request, GET /health or GET /live".to_owned()),
+    };
+    let response = Response::builder().status(status).header(header::CONNECTION, "close");
+    response.header(header::CONTENT_TYPE, "text/plain").body(text + "\n").expect("the headers are valid")
+}
+
+/// Answers one request. After an upgrade, the connection is served like one of the node's own port.
+pub(super) async fn serve(
+    server: Arc<Server>,
+    trusted_proxies: Arc<[IpNet]>,
+    stream: TcpStream,
+    mut slot: ConnectionSlot,
+) {
+    let (remote_address, client_ip) = (slot.remote_address(), OnceLock::new());
+    let service = service_fn(|request| {
+        let response = build_response(&server, &request);
+        if response.status() == StatusCode::SWITCHING_PROTOCOLS {
+            client_ip
+                .get_or_init(|| find_client_ip(remote_address.ip(), request.headers(), &trusted_proxies));
+        }
+        std::future::ready(Ok::<_, Infallible>(response))
+    });
+    let exchange = http1::Builder::new()
+        .max_buf_size(MAXIMUM_HEADER_BYTES)
+        .max_header_size(MAXIMUM_HEADER_BYTES)
+        .serve_connection(TokioIo::new(stream), service)
+        .without_shutdown();
+    // Boxed, so that an open WebSocket does not keep its memory.
+    let (stream, received_bytes) = match timeout(server.limits.upgrade_timeout, Box::pin(exchange)).await {
+        Ok(Ok(parts)) => (parts.io.into_inner(), parts.read_buf.to_vec()),
+        Ok(Err(error)) if error.is_parse() => return server.metrics.record_refusal(Refusal::Invalid),
+        Ok(Err(_)) => return,
+        Err(_) => return server.metrics.record_refusal(Refusal::Timeout),
+    };
+    let Some(client_ip) = client_ip.into_inner() else { return };
+    slot.set_remote_address(SocketAddr::new(client_ip, remote_address.port()));
+    connection::serve(server, websocket::open_stream(stream, received_bytes).await, slot).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_trusted_proxies_name_the_client() {
+        let trusted_proxies = ["10.0.0.0/8".parse().unwrap()];
+        for (remote_ip, lines, expected_ip) in [
+            ("192.0.2.1", &["192.0.2.2"][..], "192.0.2.1"),
+            ("10.0.0.1", &[], "10.0.0.1"),
+            ("10.0.0.1", &["192.0.2.9, 192.0.2.2"], "192.0.2.2"),
+            ("::ffff:10.0.0.1", &["10.0.0.9", "192.0.2.2:80 , 10.0.0.2"], "192.0.2.2"),
+            ("10.0.0.1", &["\u{e9}, 2001:db8::1"], "2001:db8::1"),
+            ("10.0.0.1", &["192.0.2.9, unknown"], "10.0.0.1"),
+        ] {
+            let create_header = |line: &&str| ("x-forwarded-for".parse().unwrap(), line.parse().unwrap());
+            let headers = HeaderMap::from_iter(lines.iter().map(create_header));
+            let client_ip = find_client_ip(remote_ip.parse().unwrap(), &headers, &trusted_proxies);
+            assert_eq!(client_ip.to_string(), expected_ip, "{lines:?}");
+        }
+    }
+}

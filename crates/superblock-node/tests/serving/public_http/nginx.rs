@@ -1,0 +1,80 @@
+//! The WebSocket behind nginx with `deploy/nginx.conf`. `openssl s_client` is the wallet's TLS.
+
+use std::{
+    fs,
+    os::{fd::OwnedFd, unix::net::UnixStream},
+    path::Path,
+    process::{Child, Command},
+};
+
+use superblock_testkit::port::ReservedPort;
+
+use super::*;
+
+const SITE: &str = include_str!("../../../../../deploy/nginx.conf");
+/// The proxy's source address, which differs from the wallet's.
+const PROXY_IP: &str = "127.0.0.9";
+
+/// Dropping it kills the process.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+fn build_command(directory: &Path, command_line: &str) -> Command {
+    let mut words = command_line.split(' ');
+    let mut command = Command::new(words.next().unwrap());
+    command.args(words).current_dir(directory);
+    command
+}
+
+async fn start_nginx(directory: &Path, address: SocketAddr, upstream_address: SocketAddr) -> Process {
+    let command_line = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=entry.example \
+                        -keyout entry.example.key -out entry.example.crt";
+    assert!(build_command(directory, command_line).output().unwrap().status.success());
+    let site = SITE
+        .replace("listen 443", &format!("listen {address}"))
+        .replace("127.0.0.1:7402", &upstream_address.to_string())
+        .replace("/etc/ssl/", "");
+    let paths =
+        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|name| format!("{name}_temp_path {name};"));
+    let config = format!(
+        "daemon off; master_process off; pid nginx.pid; events {{}} http {{ {} proxy_bind {PROXY_IP};\n{site} }}",
+        paths.concat()
+    );
+    fs::write(directory.join("nginx.conf"), config).unwrap();
+    let mut command = build_command(directory, "/usr/sbin/nginx -e stderr -c nginx.conf -p");
+    let process = Process(command.arg(directory).spawn().unwrap());
+    wait_until(async || TcpStream::connect(address).await.is_ok()).await;
+    process
+}
+
+fn connect_tls(directory: &Path, address: SocketAddr) -> (Process, tokio::net::UnixStream) {
+    let (stream, process_stream) = UnixStream::pair().unwrap();
+    let command_line = format!(
+        "openssl s_client -quiet -verify_quiet -verify_return_error -CAfile entry.example.crt -connect {address}"
+    );
+    let mut command = build_command(directory, &command_line);
+    command.stdin(OwnedFd::from(process_stream.try_clone().unwrap())).stdout(OwnedFd::from(process_stream));
+    stream.set_nonblocking(true).unwrap();
+    (Process(command.spawn().unwrap()), tokio::net::UnixStream::from_std(stream).unwrap())
+}
+
+#[tokio::test]
+#[ignore = "needs nginx and openssl"]
+async fn nginx_ends_tls_and_names_the_wallet_whatever_header_that_sends() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::reserve().unwrap());
+    let (node, upstream_address) = start_node(create_limits(), &[&format!("{PROXY_IP}/32")]);
+    let _nginx = start_nginx(directory.path(), port.address(), upstream_address).await;
+    let [(_first_client, first_stream), (_second_client, second_stream)] =
+        [(); 2].map(|()| connect_tls(directory.path(), port.address()));
+    check_proof_and_send(&node, upgrade_stream(first_stream, "").await, MAXIMUM_WEBSOCKET_MESSAGE_BYTES)
+        .await;
+    let socket = upgrade_stream(second_stream, "192.0.2.1").await;
+    let (_, message) = connect_wallet(&node, socket, 100, &build_early_request(&node).await).await;
+    let response: Response = decode(&message).unwrap();
+    assert!(matches!(response, Response::Wait(_)), "{response:?}");
+}
