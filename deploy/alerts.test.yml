@@ -86,6 +86,10 @@ tests:
       - { series: 'superblock_relay_unresponsive_peers{instance="inbound"}', values: 1x40 }
       - { series: 'superblock_listed{instance="inbound"}', values: 1x40 }
       - { series: 'superblock_relay_served_requests_total{instance="inbound"}', values: 5x40 }
+      - { series: 'superblock_relay_peers{instance="entry"}', values: 24x40 }
+      - { series: 'superblock_listed{instance="entry"}', values: 1x40 }
+      - { series: 'superblock_relay_is_entry{instance="entry"}', values: 1x40 }
+      - { series: 'superblock_relay_served_requests_total{instance="entry"}', values: 0x40 }
       - { series: 'superblock_relay_invalid_claims_total{instance="key"}', values: 0+20x40 }
       - { series: 'superblock_listed{instance="removed"}', values: 1x20 0x20 }
       - { series: 'superblock_peer_list_version{instance="current"}', values: 8x40 }

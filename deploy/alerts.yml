@@ -1,5 +1,5 @@
 # Prometheus alert rules. They expect the nodes' /metrics under the job name `superblock`.
-# docs/operations.md lists each problem's cause and action.
+# docs/operations.md lists each problem's cause and action, and "Scale with entries" answers an overload.
 groups:
   - name: superblock
     rules:
@@ -68,14 +68,14 @@ groups:
           or sum without (reason) (rate(superblock_refused_connections_total{reason=~"overload|evicted"}[5m])) > 1
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} drops requests: it is flooded, or needs more cores or a replica." }
+        annotations: { summary: "{{ $labels.instance }} drops requests: it is flooded, or the network needs more entry machines." }
 
       # A flooding source waits longest, so a flood fires this too.
       - alert: SuperblockWalletsWait
         expr: avg_over_time(superblock_admission_wait_seconds[5m]) > 2
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "{{ $labels.instance }} makes wallets wait: it is flooded, or the network needs more cores or listed nodes." }
+        annotations: { summary: "{{ $labels.instance }} makes wallets wait: it is flooded, or the network needs more entry machines." }
 
       - alert: SuperblockWaitsForDisk
         expr: rate(superblock_disk_waits_total[5m]) > 1
@@ -105,6 +105,7 @@ groups:
         expr: >
           rate(superblock_relay_served_requests_total[5m]) == 0
           and superblock_listed == 1 and superblock_relay_peers > 0
+          unless superblock_relay_is_entry == 1
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has no relay link from any peer: check its inbound UDP and its listed address." }

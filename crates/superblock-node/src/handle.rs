@@ -71,6 +71,7 @@ struct SharedState {
     snapshot: ArcSwap<Snapshot>,
     snapshot_changes: watch::Sender<()>,
     is_publication_stopped: AtomicBool,
+    is_terminating: AtomicBool,
     has_starvation_report: AtomicBool,
     pool: TransactionPool,
     peer_list: PeerListStore,
@@ -109,6 +110,7 @@ impl NodeHandle {
             snapshot: ArcSwap::from_pointee(snapshot),
             snapshot_changes: watch::Sender::new(()),
             is_publication_stopped: AtomicBool::new(false),
+            is_terminating: AtomicBool::new(false),
             has_starvation_report: AtomicBool::new(false),
             pool: TransactionPool::new(&metrics, rand::random()),
             peer_list: PeerListStore::default(),
@@ -272,8 +274,20 @@ impl NodeHandle {
 
     /// A draining node follows the chain and serves requests, but is not ready and does not mine.
     pub fn set_draining(&self, is_draining: bool) {
-        let message = is_draining.then(|| "the operator has set `drain`".to_owned());
+        let cause =
+            if self.is_terminating() { "the node is about to stop" } else { "the operator has set `drain`" };
+        let message = (is_draining || self.is_terminating()).then(|| cause.to_owned());
         self.0.problems.update_problem(Problem::Draining, message);
+    }
+
+    /// Makes the node unready and leaves hellos unanswered, so that new wallets ask another machine.
+    pub(crate) fn begin_termination(&self) {
+        self.0.is_terminating.store(true, Relaxed);
+        self.set_draining(true);
+    }
+
+    pub(crate) fn is_terminating(&self) -> bool {
+        self.0.is_terminating.load(Relaxed)
     }
 
     /// Lets the node mine on the block with `hash` and vouch for it, although that is old and most known peers do not answer.

@@ -10,6 +10,7 @@ mod clock;
 mod config;
 mod data_files;
 mod descriptors;
+mod drain;
 pub mod drawing;
 pub mod duration;
 mod events;

@@ -12,6 +12,7 @@ use crate::{
     blocking::run_blocking,
     chain_service::ChainService,
     descriptors::fit_reserved_count,
+    drain::drain_entry,
     http,
     miner::run_miner,
     monitor::MarkFile,
@@ -49,6 +50,7 @@ pub struct Node {
     address: PeerAddress,
     http_address: Option<SocketAddr>,
     public_http_address: Option<SocketAddr>,
+    metrics: ServerMetrics,
     tasks: JoinSet<()>,
     pool_file: PoolFile,
     data_directory: DataDirectory,
@@ -146,7 +148,7 @@ impl Node {
         tasks.spawn(exchange_lists(handle.clone(), config.peers.source_ip));
         tasks.spawn(mark_file.save_changes());
         if let Some(listener) = http_listener {
-            tasks.spawn(http::run(listener, handle.clone(), metrics));
+            tasks.spawn(http::run(listener, handle.clone(), metrics.clone()));
         }
         let address = PeerAddress::from_key_pair(&config.key_pair, listen_address);
         Ok(Self {
@@ -154,6 +156,7 @@ impl Node {
             address,
             http_address,
             public_http_address,
+            metrics,
             tasks,
             pool_file,
             data_directory,
@@ -185,6 +188,12 @@ impl Node {
     /// Returns the bound socket of the HTTP listener for the public.
     pub fn public_http_address(&self) -> Option<SocketAddr> {
         self.public_http_address
+    }
+
+    /// Returns a future with which an entry turns new wallets away and finishes the admitted syncs. In any other role it
+    /// completes at once. Await it in the signal of [`Self::run_until`].
+    pub fn drain_wallets(&self) -> impl Future<Output = ()> + use<> {
+        drain_entry(self.handle.clone(), self.metrics.clone(), self.address.key)
     }
 
     /// Runs until `shutdown_signal` completes or a write to the disk fails, then stops the node.

@@ -28,7 +28,7 @@ use self::{
 };
 use crate::output::{ExitStatus, Output};
 
-/// Run one full node until SIGINT or SIGTERM. SIGHUP reopens --event-log, and reloads the seeds, the publisher, --peer-list, --log-level and --drain.
+/// Run one full node until SIGINT, or SIGTERM, after which an entry first finishes its syncs. SIGHUP reopens --event-log, and reloads the seeds, the publisher, --peer-list, --log-level and --drain.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     superblock node --network history/network.toml --data-directory history --listen 127.0.0.1:7400 --mine\n  \
@@ -199,9 +199,14 @@ async fn run_node(
             });
         }
     };
+    let drain = node.drain_wallets();
+    let drain_on_termination = async {
+        terminate.recv().await;
+        drain.await;
+    };
     node.run_until(async {
         tokio::select! {
-            _ = terminate.recv() => {}
+            () = drain_on_termination => {}
             _ = interrupt.recv() => {}
             () = reload_on_hangup => {}
             () = logging.report_problems(&handle) => {}

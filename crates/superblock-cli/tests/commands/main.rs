@@ -9,6 +9,7 @@ mod demo;
 mod deployment;
 mod devnet;
 #[cfg(target_os = "linux")]
+mod entries;
 mod file_systems;
 #[cfg(target_os = "linux")]
 mod full_disks;

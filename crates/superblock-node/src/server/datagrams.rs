@@ -175,8 +175,8 @@ impl DatagramService {
         let (server, mut cost, mut status) = (&*self.server, Duration::ZERO, None);
         datagrams.retain(|(request, path)| {
             let DatagramRequest::Hello { tag, wait_limit_ms, .. } = *request else { return true };
-            let Some((ticket, is_busy)) = server.admission.answer_hello(now, path.client, wait_limit_ms)
-            else {
+            let answer_hello = || server.admission.answer_hello(now, path.client, wait_limit_ms);
+            let Some((ticket, is_busy)) = (!server.node.is_terminating()).then(answer_hello).flatten() else {
                 server.metrics.record_datagrams(DatagramOutcome::Deferred, 1);
                 return false;
             };

@@ -311,6 +311,12 @@ impl ServerMetrics {
         }
     }
 
+    /// Returns a sum that rises with each relay request, data request and response on a connection.
+    pub(crate) fn count_admitted_work(&self) -> u64 {
+        let counts = self.count_requests();
+        counts.relay_count + counts.data_count + self.0.response_byte_count.get()
+    }
+
     /// Returns the total time by which the monitor's timer was late.
     pub(crate) fn get_timer_delay(&self) -> Duration {
         Duration::from_millis(self.0.event_counters[Event::TimerDelay as usize].get())

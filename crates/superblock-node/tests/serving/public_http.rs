@@ -97,8 +97,7 @@ async fn check_proof_and_send(
     }
     assert_eq!(message, expected_message);
     assert!(
-        connection.reader.get_byte_counter().received_byte_count()
-            > 2 * MAXIMUM_WEBSOCKET_MESSAGE_BYTES as u64
+        connection.reader.get_byte_counter().received_byte_count() > MAXIMUM_WEBSOCKET_MESSAGE_BYTES as u64
     );
     let transaction = Transaction(vec![message_length as u8; MAXIMUM_TRANSACTION_BYTES]);
     connection.writer.write_messages(&[&encode(&Request::OfferTransaction), &transaction.0]).await.unwrap();

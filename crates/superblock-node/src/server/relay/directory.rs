@@ -76,6 +76,7 @@ fn update_directory(server: &Server, list: &ActiveList) {
     server.relay.directory.store(directory.clone());
     server.metrics.record_directory(&directory);
     let metrics = server.metrics.relay();
+    metrics.is_entry.set((local_role == Some(Role::Entry)).into());
     metrics.peer_count.set(directory.list_role(Role::Peer).count() as i64);
     metrics.monitor_count.set(directory.list_role(Role::Monitor).count() as i64);
 }

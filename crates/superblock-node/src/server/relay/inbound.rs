@@ -22,6 +22,7 @@ use super::{peer::Peer, rate_limit::RateLimit};
 use crate::{
     clock::compute_aligned_deadline,
     descriptors::get_relay_socket_limit,
+    peer_list::Role,
     server::{
         Server,
         datagram_socket::{DatagramSocket, ReplyPath},
@@ -29,8 +30,10 @@ use crate::{
     },
 };
 
-/// The registrations of one key. One more replaces the least recently used.
+/// The registrations of one key, for each unit of its weight. One more replaces the least recently used.
 const MAXIMUM_LINK_COUNT: usize = 16;
+/// An entry may have 128 machines, with 4,000 requests a second in all. See `journal/entries.md`.
+const ENTRY_WEIGHT: u32 = 8;
 /// A registration ends this long after its last authenticated request. Probes renew those of 1,800 machines.
 pub(super) const REGISTRATION_LIFETIME: Duration = Duration::from_secs(2 * 3600);
 /// A link stays open for this long after a backlog.
@@ -39,6 +42,11 @@ const BACKLOG_LINK_DURATION: Duration = Duration::from_secs(60);
 const BACKLOG_DATAGRAM_COUNT: usize = 32;
 /// The least time between two scans for closed links.
 pub(super) const REOPENING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns the factor on the links and the request rate of a key with `role`.
+pub(super) fn get_link_weight(role: Role) -> u32 {
+    if role == Role::Entry { ENTRY_WEIGHT } else { 1 }
+}
 
 struct Deadlines {
     registration: Instant,
@@ -115,7 +123,9 @@ impl InboundLinks {
             // The sender may have restarted, and lost this node's registration.
             None => directory.probe_requests.request_probe(request.sender),
         }
-        let link_limit = MAXIMUM_LINK_COUNT.min(get_relay_socket_limit() / directory.get_peers().len());
+        let total_weight: u32 = directory.get_peers().iter().map(|peer| get_link_weight(peer.role)).sum();
+        let link_limit = get_link_weight(peer.role) as usize
+            * MAXIMUM_LINK_COUNT.min(get_relay_socket_limit() / total_weight as usize);
         registrations.sort_by_cached_key(|registration| Reverse(registration.deadlines.lock().registration));
         registrations.truncate(link_limit.checked_sub(1)?);
         let deadlines =

@@ -21,6 +21,7 @@ pub(in crate::server) struct RelayMetrics {
     pub(super) invalid_claim_count: Counter,
     pub(super) served_count: Counter,
     pub(super) link_count: Counter,
+    pub(super) is_entry: Gauge,
     pub(super) peer_count: Gauge,
     pub(super) unresponsive_count: Gauge,
     pub(super) monitor_count: Gauge,
@@ -59,6 +60,7 @@ impl RelayMetrics {
             registry.register(name, help, metric.clone());
         }
         for (name, metric, help) in [
+            ("is_entry", &self.is_entry, "1 if the list has the node's key as an entry, which no relay asks"),
             ("peers", &self.peer_count, "Other peers in the list"),
             (
                 "unresponsive_peers",

@@ -21,7 +21,11 @@ use tokio::{
 };
 
 use super::{
-    Relay, Statement, inbound::LinkSet, machine::Machine, rate_limit::RateLimit, socket_pool::SocketPool,
+    Relay, Statement,
+    inbound::{LinkSet, get_link_weight},
+    machine::Machine,
+    rate_limit::RateLimit,
+    socket_pool::SocketPool,
 };
 use crate::{peer_list::Role, server::Server, sleep_aligned};
 
@@ -102,7 +106,7 @@ impl Peer {
             machines: OnceLock::new(),
             addresses,
             authenticator: OnceLock::new(),
-            inbound_limit: Arc::new(RateLimit::new()),
+            inbound_limit: Arc::new(RateLimit::with_weight(get_link_weight(role))),
             inbound_links: Mutex::default(),
             outcomes: Mutex::default(),
             unresponsive_count,

@@ -15,7 +15,12 @@ pub(super) struct RateLimit(Mutex<TokenBucket>);
 
 impl RateLimit {
     pub(super) fn new() -> Self {
-        Self(Mutex::new(TokenBucket::new(TOKEN_INTERVAL, BURST_COUNT)))
+        Self::with_weight(1)
+    }
+
+    /// Returns a limit with `weight` times the rate and the burst.
+    pub(super) fn with_weight(weight: u32) -> Self {
+        Self(Mutex::new(TokenBucket::new(TOKEN_INTERVAL / weight, BURST_COUNT * weight)))
     }
 
     pub(super) fn take_token(&self, now: Instant) -> bool {

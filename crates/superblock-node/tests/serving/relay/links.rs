@@ -157,6 +157,27 @@ async fn a_restarted_peer_binds_its_port_again_and_is_relayed_without_an_omissio
 }
 
 #[tokio::test]
+async fn forty_machines_of_an_entry_keep_their_links() {
+    let node = Fixture::start(create_relay_limits());
+    let (entry, peer) = (MockMachine::start(&node, 1).await, MockMachine::start(&node, 2).await);
+    let mut network = NetworkFile::new(node.consensus.clone());
+    network.roles.entries.push(entry.address.clone().into());
+    node.node.peer_list().set_configured_peers(&network, std::slice::from_ref(&peer.address));
+    wait_until(async || node.read_metric("superblock_relay_peers").await == 1.0).await;
+    let mut links = Vec::new();
+    for _ in 0..40 {
+        let client = Client::connect(&node).await;
+        let request = create_peer_request(&node, 1, client.request_claim(None).await.1);
+        links.push((client, request));
+    }
+    for (client, request) in links.iter().cycle().take(200) {
+        exchange_request(&node, client, *request).await;
+    }
+    assert_eq!(node.read_counter("relay_opened_links").await, 40);
+    assert_eq!(node.read_counter("relay_served_requests").await, 200);
+}
+
+#[tokio::test]
 async fn the_links_of_one_key_are_bounded_and_share_its_rate_limit() {
     let node = Fixture::start(create_relay_limits());
     let listed = MockMachine::start(&node, 1).await;

@@ -1,0 +1,29 @@
+//! Lets the wallets that an entry has admitted finish before it stops.
+
+use std::time::Duration;
+
+use superblock_wire::PublicKey;
+use tokio::time::{sleep, timeout};
+
+use crate::{NodeHandle, peer_list::Role, server::ServerMetrics};
+
+/// An entry stops after this time without a wallet's request. It exceeds a relay's delay and a phone's round trip.
+const QUIET_DURATION: Duration = Duration::from_secs(2);
+/// Wallets without UDP keep arriving while a name or a load balancer leads to the machine. Kubernetes kills it after 30 s.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Returns at once unless `key` is an entry's. A wallet needs a drawn peer's claim, so only a quick restart helps there.
+pub(crate) async fn drain_entry(node: NodeHandle, metrics: ServerMetrics, key: PublicKey) {
+    if node.peer_list().subscribe_active_list().borrow().find_role(&key) != Some(Role::Entry) {
+        return;
+    }
+    tracing::info!("finishing the admitted syncs, for at most {DRAIN_TIMEOUT:?}");
+    node.begin_termination();
+    let wait_until_quiet = async {
+        let mut last_count = None;
+        while last_count.replace(metrics.count_admitted_work()) != last_count {
+            sleep(QUIET_DURATION).await;
+        }
+    };
+    timeout(DRAIN_TIMEOUT, wait_until_quiet).await.ok();
+}
