@@ -19,14 +19,15 @@ use crate::support::{Process, Workspace, fetch_status, fetch_tip, has_metric, wa
 const MANUAL: &str = include_str!("../../../../docs/operations.md");
 const UNIT: &str = include_str!("../../../../deploy/superblock.service");
 const SETTINGS: &str = include_str!("../../../../deploy/node.toml");
-/// The addresses that the manual gives its three peers and its three monitors.
-const ADDRESSES: [&str; 6] = [
+/// The addresses that the manual gives its three peers, its three monitors and its entry.
+const ADDRESSES: [&str; 7] = [
     "192.0.2.1:7400",
     "node-b.example:7400",
     "192.0.2.3:7400",
     "192.0.2.4:7400",
     "192.0.2.5:7400",
     "192.0.2.6:7400",
+    "entry.example:7400",
 ];
 const PRELUDE: &str = "useradd() { :; }; chown() { :; }; sysctl() { :; }\n";
 const BACKUP_PREFIX: &str = "superblock backup";
@@ -343,6 +344,16 @@ fn add_monitors(deployment: &mut Deployment) {
     });
 }
 
+fn add_entry(deployment: &mut Deployment) {
+    deployment.start_node(6);
+    let version = deployment.publish_result("superblock peer-list sign --entry", &[]);
+    deployment.expect_peers("app.toml", version, [0, 2]);
+    wait_until("the entry relays for a wallet", || {
+        deployment.run_sync("app.toml");
+        (!has_metric(deployment.get_node(6), "superblock_relay_answers_total 0")).then_some(())
+    });
+}
+
 #[test]
 fn each_procedure_of_the_manual_works_as_written() {
     let deployment = &mut Deployment::new();
@@ -352,5 +363,6 @@ fn each_procedure_of_the_manual_works_as_written() {
     restore_node(deployment, list_version);
     replace_stolen_key(deployment);
     add_monitors(deployment);
+    add_entry(deployment);
     assert_eq!(deployment.pending_blocks, BTreeSet::new());
 }

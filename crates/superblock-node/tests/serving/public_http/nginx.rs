@@ -55,7 +55,8 @@ async fn start_nginx(directory: &Path, address: SocketAddr, upstream_address: So
 fn connect_tls(directory: &Path, address: SocketAddr) -> (Process, tokio::net::UnixStream) {
     let (stream, process_stream) = UnixStream::pair().unwrap();
     let command_line = format!(
-        "openssl s_client -quiet -verify_quiet -verify_return_error -CAfile entry.example.crt -connect {address}"
+        "openssl s_client -quiet -verify_quiet -servername entry.example -verify_return_error \
+         -CAfile entry.example.crt -connect {address}"
     );
     let mut command = build_command(directory, &command_line);
     command.stdin(OwnedFd::from(process_stream.try_clone().unwrap())).stdout(OwnedFd::from(process_stream));
