@@ -56,7 +56,10 @@ impl RecordedAdoption<'_> {
 impl SyncChecker<'_> {
     pub(super) fn check_honest_peers(&mut self, recorded: &RecordedAdoption<'_>, sync_check: &mut SyncCheck) {
         let RecordedAdoption { sync, load, tip, .. } = *recorded;
-        let asked_indexes = sync.contacts.iter().map(|contact| contact.peer);
+        let has_traffic = !sync.contacts.is_empty();
+        // An entry's traffic makes no contact, so only the report shows a drawn peer that got no request for its claim.
+        let reported_indexes = sync.peers.iter().filter(|_| has_traffic).map(|record| record.peer);
+        let asked_indexes = sync.contacts.iter().map(|contact| contact.peer).chain(reported_indexes);
         let mut indexes: Vec<_> =
             asked_indexes.chain(recorded.claims.iter().map(|(peer, _)| *peer)).collect();
         indexes.sort_unstable();
@@ -75,7 +78,6 @@ impl SyncChecker<'_> {
         let adoption_check = adoption.check_promises();
         let describe_tip =
             |heavier: &HeavierTip| recorded.describe_heavier_tip(indexes[heavier.peer_index], heavier);
-        let has_traffic = !sync.contacts.is_empty();
         self.results.record_check(
             Promise::NoLighterTip,
             adoption_check.keeps_first_promise().filter(|_| has_traffic),
@@ -165,7 +167,7 @@ impl SyncChecker<'_> {
         }
         let is_binding = |is_ready| is_ready || self.evidence.find_clock_step(node, period).is_none();
         // A damaged node can answer in time that it no longer serves its claim.
-        let is_timely = contact.is_some_and(|contact| is_timely(contact, sync.end_us))
+        let is_timely = contact.map_or(!sync.contacts.is_empty(), |contact| is_timely(contact, sync.end_us))
             && (claims.is_empty() || !self.evidence.is_damaged(node, period));
         let unheard_state =
             claims.is_empty().then(|| self.evidence.find_lightest_state(node, period)).flatten();

@@ -49,6 +49,16 @@ fn peer_that_the_client_omits_from_its_report_is_checked_by_its_log() {
 }
 
 #[test]
+fn drawn_peer_that_gets_no_request_for_its_claim_is_timely() {
+    let omit_request = |run: &mut Run| {
+        run.overrule_honest_peer(8);
+        run.sync.contacts.remove(0);
+        run.sync.peers[0].replies.clear();
+    };
+    assert_violations(omit_request, FIRST_PROMISE);
+}
+
+#[test]
 fn peer_without_an_answer_is_excused_only_after_a_full_attempt() {
     let end_sync = |run: &mut Run, end_ms: u64, wait_ms: u64, has_failed| {
         run.overrule_honest_peer(8);
