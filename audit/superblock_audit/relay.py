@@ -67,6 +67,7 @@ class Relay:
         self._relay_headers: set[bytes] = set()
         self._reply_count = 0
         self._has_claim_request = False
+        self._has_data_datagram = False
         self._stream_numbers = itertools.count(DATAGRAM_CHANNEL + 1)
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -96,6 +97,7 @@ class Relay:
             "is_intact": self._fault == LinkFault(),
             "is_cut": self._reply_count > self._fault.reply_limit,
             "has_claim_request": self._has_claim_request,
+            "has_data_datagram": self._has_data_datagram,
             "packets": self._packets,
             "entry_packets": self._entry_packets,
             "relay_datagrams": self._recorded_datagrams,
@@ -119,6 +121,7 @@ class Relay:
         if tag in self._hello_tags or (not is_request and kind in ADMISSION_REPLIES):
             return False
         self._has_claim_request |= is_request and kind == CLAIM_REQUEST
+        self._has_data_datagram |= not is_request and kind == DATA_REPLY
         is_relay_request = is_request and kind == RELAY_REQUEST
         if is_relay_request:
             self._relay_headers.add(bytes([DATA_REPLY]) + tag)

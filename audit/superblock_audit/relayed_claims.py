@@ -95,6 +95,7 @@ def add_relayed_traffic(genesis_hash: bytes, call: Json) -> Json:
     for link in call["links"]:
         reply_times = [time for time, event, _, channel in link["packets"] if event == "reply" and channel]
         is_only_noise = sum(event == "reply" for _, event, *_ in link["packets"]) == len(reply_times)
+        is_only_noise &= not link.get("has_data_datagram")
         may_relay = is_only_noise or has_stream_relay_request(link, len(links) - 1)
         hidden_times += reply_times if may_relay or call["sync"].get("carrier") == "tcp" else []
     claimants = {get_key(peer["peer"]) for peer in call["sync"].get("peers", []) if peer["tip"]}

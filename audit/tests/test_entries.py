@@ -14,7 +14,9 @@ def test_only_a_claim_request_and_the_data_after_it_concern_a_peer() -> None:
 
     assert record_exchange(0x11, 1, b"\0\2", 0x95) == 0
     assert record_exchange(0x11, 2, b"\0\2", 0x91) == 0
+    assert not relay.create_record()["has_data_datagram"]
     assert record_exchange(0x12, 3, b"", 0x92) == 0
+    assert relay.create_record()["has_data_datagram"]
     assert not relay.create_record()["claim_datagrams"]
     assert record_exchange(0x11, 4, b"\0\0", 0x91) == 2
     assert record_exchange(0x12, 5, b"", 0x97) == 3

@@ -2,5 +2,6 @@
 
 mod control;
 mod fairness;
+mod marks;
 mod model;
 mod rival;

@@ -220,7 +220,7 @@ async fn lists_of_many_false_versions_are_bounded() {
     listed.stop_peers(0..1);
     let mut options = listed.network.build_options();
     (options.sync.peer_count, options.sync.claim_timeout) = (20, Duration::from_secs(10));
-    let report = listed.network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+    let report = listed.network.open_with_options(options).sync(Duration::from_secs(16)).await.unwrap();
     assert!(report.result.is_ok() && (4..=8).contains(&listed.count_list_requests()), "{report:?}");
 }
 

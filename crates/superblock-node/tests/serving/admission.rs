@@ -100,4 +100,8 @@ async fn losses_that_one_source_reports_neither_delay_nor_mark_another() {
     let status = send_hello(&other_client).await;
     assert_eq!((status.ticket.wait_ms, request_data(&other_client, status, false).await), (0, None));
     assert_eq!([has_mark(&client).await, has_mark(&other_client).await], [true, false]);
+
+    let request = DatagramRequest::Claim { tag: TAG, nonce: rand::random(), stripe: None };
+    client.socket.send(&request.encode()).await.unwrap();
+    assert!(!has_overload_mark(&client.receive_datagram().await), "the request accepts no mark");
 }
