@@ -247,6 +247,19 @@ async fn hostile_sources_that_come_first_do_not_stall_a_catch_up() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn false_fork_point_repeats_no_stored_body() {
+    let old_chain = mine_blocks(&create_genesis(60), 40, FULL);
+    let (node, chain) = (MemoryNode::start(&old_chain, 250_000, |_| {}), mine_blocks(&old_chain, 20, 8));
+    let hostile = filter_responses(MockPeer::new(&chain), |_, response| match response {
+        PeerResponse::Hashes(hashes) => Some(PeerResponse::Hashes(vec![Hash::ZERO; hashes.len()])),
+        response => Some(response),
+    });
+    node.connect(&hostile).await;
+    node.connect(&MockPeer::new(&chain)).await;
+    assert_below(node.wait_for_chain(&chain).await, 1.0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn peer_that_reveals_one_block_at_a_time_does_not_slow_a_catch_up() {
     let mut prefix = create_genesis(5000);
     let (node, chain) = (MemoryNode::start(&prefix, UNLIMITED_RATE, |_| {}), mine_blocks(&prefix, 5000, 8));

@@ -295,9 +295,10 @@ impl Download {
             if let Some(last_block) = last_block.filter(|_| !self.is_repair()) {
                 self.report_headers(context, &validated.blocks, last_block);
             }
-            if let Some(blocks) =
+            if let Some(mut blocks) =
                 self.headers.record_validation(pending, validated, is_proof, held_byte_limit)
             {
+                self.skip_stored_blocks(context, &mut blocks);
                 let stored_bodies = self.stored_bodies.as_deref().unwrap_or_default();
                 self.blocks.push_blocks(blocks, |record| {
                     stored_bodies.binary_search(&(record.header.height, record.payload_root)).is_ok()
@@ -311,6 +312,21 @@ impl Download {
             if self.headers.state.tip().hash != last_hash {
                 return;
             }
+        }
+    }
+
+    /// A false fork point must not make the sources send the bodies of stored blocks.
+    fn skip_stored_blocks(&mut self, context: &Context, blocks: &mut Vec<Block>) {
+        if self.is_repair() || self.staged_tip != self.base || self.blocks.count_blocks() > 0 {
+            return;
+        }
+        let mut records = blocks.iter().map(|block| &block.connected.record);
+        if let Some(index) =
+            records.rposition(|record| contains_block(&context.view, record.header.height, record.hash))
+        {
+            self.base = blocks[index].connected.record.to_reference();
+            self.staged_tip = self.base;
+            blocks.drain(..=index);
         }
     }
 

@@ -20,6 +20,19 @@ const LANE_LENGTH: u64 = 6;
 /// While so many requests for bodies are in flight, a further one waits until it can fill a response.
 const PARTIAL_REQUEST_COUNT: usize = 6;
 
+/// Asks a peer with the marker for the state before each range that begins a lane.
+fn add_summary(request: PeerRequest, has_marker: bool) -> PeerRequest {
+    let get_lane = |height: u64| height / (LANE_LENGTH * BATCH_LENGTH);
+    match request {
+        PeerRequest::Headers(range)
+            if has_marker && get_lane(range.parent_height) < get_lane(range.last_height) =>
+        {
+            PeerRequest::SummarizedHeaders(range)
+        }
+        request => request,
+    }
+}
+
 impl Download {
     /// Returns the requests that are needed and not awaited, the most urgent first.
     fn list_open_requests(&self) -> impl Iterator<Item = PeerRequest> {
@@ -90,16 +103,7 @@ impl Download {
                 context.now,
             );
             self.set_requested(&request, true);
-            let wire_request = match request {
-                PeerRequest::Headers(range)
-                    if context.peers[&peer_id].has_marker
-                        && range.last_height % (LANE_LENGTH * BATCH_LENGTH)
-                            < range.last_height - range.parent_height =>
-                {
-                    PeerRequest::SummarizedHeaders(range)
-                }
-                _ => request.clone(),
-            };
+            let wire_request = add_summary(request.clone(), context.peers[&peer_id].has_marker);
             let index = context.send_request(peer_id, Some(self.id), wire_request);
             let (time, initial_byte_count) = (context.now, self.pacer.received_byte_count);
             self.sources.requests.push(SentRequest {
