@@ -25,6 +25,8 @@ use super::{
 const FRAGMENT_LENGTH: usize = 16 * 1024;
 /// A `Hello` needs under 3 KiB. Many connections can be waiting for one.
 const MAXIMUM_HELLO_BYTES: usize = FRAGMENT_LENGTH - 1;
+/// After this many bytes of a response, more fragments or responses probably follow. A batch of headers has 7 KiB.
+const LONG_RESPONSE_BYTES: usize = 4096;
 /// The first byte of an encoded [`Message::Response`].
 const RESPONSE_TAG: u8 = 4;
 
@@ -172,7 +174,7 @@ impl<S: AsyncRead> LinkReader<S> {
             buffer.append_fragment(&fragment)?;
             let is_response = buffer.bytes.first() == Some(&RESPONSE_TAG);
             record_fragment(is_response);
-            self.reader.set_expected_length(if is_response && fragment.len() == FRAGMENT_LENGTH {
+            self.reader.set_expected_length(if is_response && buffer.bytes.len() >= LONG_RESPONSE_BYTES {
                 length_limit
             } else {
                 0
