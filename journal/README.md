@@ -12,7 +12,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 3. **How claims travel.** [transport](transport.md), [datagram-claims](datagram-claims.md), [relayed-claims](relayed-claims.md), [relay-capacity](relay-capacity.md).
 4. **Overload.** [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
    [node-scheduler](node-scheduler.md) divides a node's time.
-5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [catch-up](catch-up.md), [peer-network](peer-network.md).
+5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [range-table](range-table.md), [peer-network](peer-network.md).
 6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md).
 7. **How it is checked.** [checks-that-can-fail](checks-that-can-fail.md), [simulator-judge](simulator-judge.md), [mutation-testing](mutation-testing.md).
 
@@ -24,7 +24,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [baseline](baseline.md) | The baseline | |
 | [bindings](bindings.md) | Asynchronous calls and packages | |
 | [captive-portals](captive-portals.md) | Naming a captive portal | |
-| [catch-up](catch-up.md) | Catching up | |
+| [catch-up](catch-up.md) | Catching up | [range-table](range-table.md) |
 | [chain-length](chain-length.md) | Costs that grew with the chain | |
 | [checker-reachability](checker-reachability.md) | Who was reachable | [checks-that-can-fail](checks-that-can-fail.md) |
 | [checks-that-can-fail](checks-that-can-fail.md) | Checks that can fail | |
@@ -70,6 +70,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [performance-0.2](performance-0.2.md) | The figures of 0.2.0 | [relay-load](relay-load.md) |
 | [population-model](population-model.md) | Overload on a virtual clock | |
 | [prover-speed](prover-speed.md) | Prover CPU per sync | |
+| [range-table](range-table.md) | One table of requested ranges | |
 | [readiness](readiness.md) | When a node vouches for its tip | partly: [readiness-by-proof](readiness-by-proof.md) |
 | [readiness-by-proof](readiness-by-proof.md) | Auditing a heavier claim, and the start with an old disk | |
 | [relay-capacity](relay-capacity.md) | The capacity of relayed claims | |

@@ -1,6 +1,6 @@
 # N7: slow downloads were repeated
 
-Found by a model that tested the node and wrote none of it.
+Found by a model that tested the node and wrote none of it. [range-table](../range-table.md) has replaced this fix.
 
 **Symptom.** A node downloaded 690 MB for 66 MB of blocks, never converged, or filled its disk. Cases: `fork_download_never_completes`,
 `fork_download_fills_disk_crash_loop`, `slow_recovery_repeats_downloads`, `one_full_block_livelocks_slow_link`, `recovery_starves_under_overload`.

@@ -59,3 +59,31 @@ impl HeadStart {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        memory_network::{create_genesis, mine_blocks},
+        peer::protocol::SyncStatus,
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn second_copy_waits_for_the_first_until_a_delivery_was_fast() {
+        let (head_start, mut chain) = (Arc::<HeadStart>::default(), create_genesis(4));
+        for (delivery_ms, expected_ms) in [(60_000, 5000), (2000, 2000), (300, 300), (60_000, 0)] {
+            let read_announcement = |chain: &_| Announcement::read(chain, SyncStatus::Ready).unwrap();
+            let [first, second] = [(); 2].map(|()| watch::Sender::new(read_announcement(&chain)));
+            chain = mine_blocks(&chain, 1, 0);
+            let (announcement, start_time) = (read_announcement(&chain), Instant::now());
+            let tip = announcement.tip;
+            head_start.wait_for_turn(tip, MAXIMUM_PAYLOAD_BYTES, first.subscribe()).await;
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(delivery_ms)).await;
+                first.send_replace(announcement);
+            });
+            head_start.wait_for_turn(tip, MAXIMUM_PAYLOAD_BYTES, second.subscribe()).await;
+            assert_eq!(start_time.elapsed().as_millis(), expected_ms);
+        }
+    }
+}

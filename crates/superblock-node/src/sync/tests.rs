@@ -9,7 +9,9 @@ use std::{
     time::Duration,
 };
 
-use futures_util::future::join_all;
+use futures_util::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use superblock_chain::{
     ChainState, ChainView, Hash, MemoryChain, StateSummary, payload::MAXIMUM_PAYLOAD_BYTES,
 };
@@ -27,7 +29,7 @@ use super::{
 use crate::{
     memory_network::{MemoryLink, MemoryNode, MockPeer, UNLIMITED_RATE, create_genesis, mine_blocks},
     peer::{
-        Violation,
+        PeerError, Violation,
         protocol::{HeaderBatch, HeaderRange, PeerRequest, PeerResponse},
         respond_from_chain,
     },
@@ -412,4 +414,66 @@ async fn lane_counts_only_if_the_previous_one_ends_in_its_state() {
         true_blocks.extend(result.into_iter().flat_map(|validated| validated.blocks));
     }
     assert_eq!(true_blocks, read_blocks(&mine_blocks(&chain, 50, 0), 50).unwrap());
+}
+
+/// Returns a peer with one of `chains`, which answers some requests from another, refuses or shortens some, and may fall silent.
+fn create_erratic_peer(chains: &Arc<Vec<MemoryChain>>, random: &mut StdRng) -> MockPeer {
+    let peer = MockPeer {
+        has_marker: random.random(),
+        round_trip: Duration::from_millis(random.random_range(2..300)),
+        ..create_peer(chains.choose(random).unwrap(), random.random(), 10_000 << random.random_range(0..10))
+    };
+    let (chains, fault_period) = (chains.clone(), random.random_range(5..50));
+    let random = Mutex::new(StdRng::from_rng(random));
+    filter_responses(peer, move |request, response| {
+        let random = &mut *random.lock();
+        match (random.random_range(0..fault_period), response) {
+            (0, _) => None,
+            (1, _) => Some(PeerResponse::Unavailable),
+            (2, _) => respond_from_chain(chains.choose(random).unwrap(), request).ok(),
+            (3, PeerResponse::Bodies(bodies)) => Some(PeerResponse::Bodies(bodies[..1].to_vec())),
+            (_, response) => Some(response),
+        }
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn honest_peer_prevails_over_random_erratic_ones() {
+    let trunk = mine_blocks(&create_genesis(9100), 3000, 8);
+    let best_chain = mine_blocks(&mine_blocks(&mine_blocks(&trunk, 6000, 0), 3, FULL), 10, 8);
+    let mut chains = Vec::new();
+    for (height, block_count) in
+        [(0, 0), (0, 8000), (3000, 0), (3000, 6010), (8990, 20), (9005, 0), (9008, 4), (9013, 0)]
+    {
+        chains.push(mine_blocks(
+            &MemoryChain::fork(Arc::new(best_chain.clone()), height).unwrap(),
+            block_count,
+            9,
+        ));
+    }
+    let chains = Arc::new(chains);
+    for seed in 0..16 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let node = MemoryNode::start(chains[..7].choose(random).unwrap(), 2_000_000, |_| {});
+        let honest = create_peer(chains.choose(random).unwrap(), random.random(), UNLIMITED_RATE);
+        let honest_peer = node.connect(&honest).await;
+        for index in 0..20 {
+            let peer = create_erratic_peer(&chains, random);
+            let connection = node.connect(&peer).await;
+            sleep(Duration::from_millis(random.random_range(0..300))).await;
+            match random.random_range(0..4) {
+                _ if index == 12 => honest.replace_chain(&best_chain),
+                0 => connection.close(PeerError::Evicted),
+                1 => peer.replace_chain(chains.choose(random).unwrap()),
+                _ => {}
+            }
+        }
+        let duration = node.wait_for_chain(&best_chain).await;
+        assert!(duration < Duration::from_secs(60), "seed {seed} took {duration:?}");
+        assert!(
+            honest_peer.wait_until_closed().now_or_never().is_none(),
+            "seed {seed} has disconnected the honest peer"
+        );
+        assert_eq!(node.context.chain.store.view().verify_chain(|_| {}).defects, []);
+    }
 }
