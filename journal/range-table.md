@@ -39,7 +39,7 @@ Three seeds on the receiver's 3 cores, behind a user-space link with an MTU of 6
 
 | | 4 million blocks at 100 ms, s | on loopback, one seed, s | 200 full blocks at 100 ms, s | overload: empty disk; lost segment, s |
 |---|---|---|---|---|
-| 0.4.0 | 86.4, 86.3, 87.8 | 10.1, 10.3, 10.4 | OLDFULL | OLDOVER |
+| 0.4.0 | 86.4, 86.3, 87.8 | 10.1, 10.3, 10.4 | 28.7, 28.0, 27.9 | 51; 61 |
 | the table | 10.3 | | 3.2 to 7.4 | 89; 66 |
 | sources chosen by their rate | | | 3.7, 5.4, 5.9 | |
 | lanes, and 64 header requests | 8.1 | 4.2 | | 21; 29 |
@@ -50,7 +50,7 @@ A thousand full blocks from one seed take 10.6 to 10.7 s, process start included
 
 **Lanes.** [catch-up](catch-up.md) rejected parallel validation, and N7 concluded that nothing in a node can raise its share of a core. But Linux shares a core by thread.
 A source now states the chain's state before every sixth batch, for 1.3% more bytes, and up to 9 threads validate at once. That is the receiver's reserved share. A node of 0.4.0 states none,
-so a catch-up from it under an overload is as slow as before. The sources were not the limit: they answer peers on threads that wallets do not use.
+so a catch-up from it under an overload should take as long as in the second row. Why that run was slower than the one of 0.4.0 was not examined. The sources were not the limit: they answer peers on threads that wallets do not use.
 Lowering the wallets' threads was not built. At nice 19 only `SCHED_IDLE` is lower, it cannot be undone without a privilege, and any other process could then starve a claim.
 
 **Reads.** The time for 200 full blocks varied from 3 to 8 s, and the first guess was the choice of sources. That had real faults: a response time divided by the requests in flight
