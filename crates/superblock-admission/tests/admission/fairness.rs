@@ -33,6 +33,21 @@ fn a_few_addresses_that_hoard_replay_or_report_losses_delay_no_phone() {
 }
 
 #[test]
+fn a_few_addresses_that_hoard_or_replay_during_an_overload_lengthen_it_little() {
+    let control_wait = Model::run(&Scenario::new(CAPACITY, &[(20.0, 2.0)])).get_wait(0.0, 0.9);
+    for behaviour in [Behaviour::HoardTickets, Behaviour::ReplayTicket] {
+        for address_count in [1, 100] {
+            let model = run_with_rival(2.0, behaviour, 20.0, address_count);
+            let (wait, served_count) = (model.get_wait(0.0, 0.9), model.rival.as_ref().unwrap().served_count);
+            assert!(
+                wait < 1.6 * control_wait && (served_count as f64) < 20.0 * CAPACITY,
+                "{behaviour:?} from {address_count} addresses: wait {wait} s, served_count {served_count}"
+            );
+        }
+    }
+}
+
+#[test]
 fn false_reports_before_a_burst_do_not_lengthen_it() {
     let scenario = Scenario::new(CAPACITY, &[(20.0, 0.01), (20.0, 2.0)]);
     let rival = Some(Rival::new(Behaviour::ReportLosses, 40.0, 1));

@@ -118,6 +118,22 @@ fn an_audit_against_a_rival_beats_only_the_lighter_claims_of_the_same_peer() {
 }
 
 #[test]
+fn a_heavier_claim_of_one_claimant_does_not_supersede_the_same_tip_of_another() {
+    let [honest, rival, audited] = [build_honest(TIP_HEIGHT), build_fork(1000, 300), build_fork(1500, 50)];
+    for (indexes, is_beaten) in [(&[1][..], false), (&[2], false), (&[1, 2], true)] {
+        let mut driver = Driver::from_chains(&[&honest, &rival, &rival]);
+        for index in indexes {
+            driver.add_claim(*index, &audited);
+        }
+        driver.fetch_data(&honest, &[WHOLE_PROOF]);
+        driver.locate_fork([&honest, &audited], 1500);
+        driver.run_audit(&honest, &driver.build_requirement(&honest, &audited));
+        let expected = (!is_beaten).then(|| Missing::Comparison(driver.find_tips(&[&rival])));
+        assert_eq!(driver.find_missing(&honest), expected, "{indexes:?}");
+    }
+}
+
+#[test]
 fn only_a_tip_itself_is_on_its_chain_before_any_header_arrives() {
     let [tip, parent] = [TIP_HEIGHT, TIP_HEIGHT - 1].map(build_honest);
     let driver = Driver::from_chains(&[&tip, &parent]);
