@@ -36,7 +36,7 @@ pub(crate) fn compute_aligned_deadline(duration: Duration) -> Instant {
     now + duration.saturating_sub(Duration::from_nanos(phase as u64))
 }
 
-/// Sleeps until [`compute_aligned_deadline`], which is up to 1 s earlier than `duration` from now.
+/// Sleeps until `compute_aligned_deadline`, which is up to 1 s earlier than `duration` from now.
 pub fn sleep_aligned(duration: Duration) -> Sleep {
     sleep_until(compute_aligned_deadline(duration))
 }

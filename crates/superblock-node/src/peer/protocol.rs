@@ -253,7 +253,7 @@ pub(super) fn check_length(name: &'static str, length: usize, limit: usize) -> R
 }
 
 impl Message {
-    /// Checks the lengths of the lists outside responses, which [`PeerRequest::accepts`] checks.
+    /// Checks the lengths of the lists outside responses, which [`PeerRequest::accepts_response`] checks.
     pub(super) fn check_limits(&self) -> Result<(), Violation> {
         let check_announcement = |Announcement { recent, .. }: &Announcement| {
             check_length("recent headers", recent.headers.len(), MAXIMUM_RECENT_COUNT)

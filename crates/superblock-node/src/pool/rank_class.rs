@@ -8,7 +8,7 @@ pub(super) const MINIMUM_WEIGHT: usize = MAXIMUM_PAYLOAD_BYTES / MAXIMUM_TRANSAC
 /// A longer backlog raises no class further, so that a busy NAT keeps its share beside a few flooding sources.
 const BACKLOG_LIMIT: usize = 8;
 
-/// A rank, rounded down to 0 or to [`MINIMUM_WEIGHT`] times a power of two. With exact ranks, a peer
+/// A rank, rounded down to 0 or to `MINIMUM_WEIGHT` times a power of two. With exact ranks, a peer
 /// could put ever new transactions at the front of its queue, and have each relayed as its first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "u8")]
