@@ -196,3 +196,42 @@ fn node_reaches_the_heaviest_chain_and_keeps_its_honest_peers() {
         runtime.block_on(run_faults(seed));
     }
 }
+
+/// Returns how long each of four blocks takes, if a new peer announces it first, answers nothing, and repeats its announcement.
+async fn measure_padded_blocks(is_outbound: bool, padding_interval: Duration) -> Vec<Duration> {
+    let (mut chain, mut durations) = (create_genesis(4), Vec::new());
+    let (node, honest) = (MemoryNode::start(&chain, UNLIMITED_RATE, |_| {}), MockPeer::new(&chain));
+    node.connect(&honest).await;
+    for _ in 0..4 {
+        chain = mine_blocks(&chain, 1, 100);
+        let hostile = MockPeer { is_outbound, filter: Arc::new(|_, _| None), ..MockPeer::new(&chain) };
+        node.connect(&hostile).await;
+        honest.replace_chain(&chain);
+        let repeat_announcement = async {
+            loop {
+                hostile.state.send_modify(|_| {});
+                sleep(padding_interval).await;
+            }
+        };
+        durations.push(tokio::select! {
+            duration = node.wait_for_chain(&chain) => duration,
+            duration = repeat_announcement => duration,
+        });
+    }
+    durations
+}
+
+/// A node whose seeds have had more work for 5 s is unready.
+#[tokio::test(start_paused = true)]
+async fn first_announcer_that_sends_other_messages_delays_a_block_by_under_4_s() {
+    for padding_interval in [1, 2, 5, 8].map(Duration::from_millis) {
+        // An outbound peer looks like a slow link until the first stall, which its timeout can precede.
+        for (is_outbound, first_index) in [(false, 0), (true, 2)] {
+            let durations = measure_padded_blocks(is_outbound, padding_interval).await;
+            assert!(
+                durations[first_index..].iter().all(|duration| *duration < Duration::from_secs(4)),
+                "is_outbound {is_outbound}, padding_interval {padding_interval:?}: {durations:?}"
+            );
+        }
+    }
+}

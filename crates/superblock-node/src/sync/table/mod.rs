@@ -290,7 +290,7 @@ impl Table {
         }
         for download in self.downloads.values_mut() {
             if download.sources.requests.iter().any(|sent| sent.peer_id == peer_id) {
-                download.pacer.record_bytes(byte_count, minimum_rate, *now);
+                download.pacer.record_bytes(byte_count, peer.is_outbound, minimum_rate, *now);
             }
         }
     }

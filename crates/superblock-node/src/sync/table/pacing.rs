@@ -23,13 +23,17 @@ const MINIMUM_SILENCE: Duration = Duration::from_millis(200);
 const MAXIMUM_SILENCE: Duration = Duration::from_secs(2);
 /// The longest pause that earlier bytes excuse.
 const MAXIMUM_CREDIT: Duration = Duration::from_secs(1);
+/// A repeated request that is answered within this time shows a slow source, and one that is not shows a slow link.
+const REPETITION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A quarter of the rate that the node's link has shown, in bytes per second.
-pub(super) struct MinimumRate(f64);
+/// A quarter of the rate that the node's link has shown, in bytes per second, or `None` before it has shown any.
+#[derive(Default)]
+pub(super) struct MinimumRate(Option<f64>);
 
-impl Default for MinimumRate {
-    fn default() -> Self {
-        Self(INITIAL_RATE)
+impl MinimumRate {
+    /// Inbound peers cost nothing, so only a measurement excuses a slow one.
+    fn get_rate(&self, is_outbound: bool) -> f64 {
+        self.0.unwrap_or(if is_outbound { INITIAL_RATE } else { HIGHEST_RATE })
     }
 }
 
@@ -42,56 +46,88 @@ pub(super) struct Pacer {
     progress_time: Instant,
     /// The stalls since the last useful response.
     stall_count: u32,
-    /// Whether an outbound peer was asked after such a stall.
-    is_repeating: bool,
+    /// When an outbound peer was first asked after such a stall.
+    repetition_time: Option<Instant>,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { window: 0, received_byte_count: 0, progress_time: now, stall_count: 0, is_repeating: false }
+        Self { window: 0, received_byte_count: 0, progress_time: now, stall_count: 0, repetition_time: None }
     }
 
     /// `is_first` means that no other request is awaited.
     pub fn record_request(&mut self, is_first: bool, is_outbound: bool, now: Instant) {
-        self.is_repeating |= self.stall_count > 0 && is_outbound;
+        if self.stall_count > 0 && is_outbound {
+            self.repetition_time.get_or_insert(now);
+        }
         if is_first {
             self.progress_time = now;
         }
     }
 
-    pub fn record_bytes(&mut self, byte_count: u64, minimum_rate: &MinimumRate, now: Instant) {
+    pub fn record_bytes(
+        &mut self,
+        byte_count: u64,
+        is_outbound: bool,
+        minimum_rate: &MinimumRate,
+        now: Instant,
+    ) {
         self.received_byte_count += byte_count;
         let own_rate = self.window as f64 / WINDOW_DURATION.as_secs_f64();
-        let required_rate = (minimum_rate.0 / 4f64.powi(self.stall_count.min(4) as i32))
+        let required_rate = (minimum_rate.get_rate(is_outbound) / 4f64.powi(self.stall_count.min(4) as i32))
             .max(own_rate / 8.0 / f64::from(self.stall_count + 1));
         let credit = Duration::from_secs_f64(byte_count as f64 / required_rate);
         self.progress_time = (self.progress_time + credit).min(now + MAXIMUM_CREDIT);
     }
 
     /// Records a response with blocks, during whose `duration` all sources together sent `byte_count` bytes.
-    pub fn record_sample(&mut self, byte_count: u64, duration: Duration, minimum_rate: &mut MinimumRate) {
+    pub fn record_sample(
+        &mut self,
+        byte_count: u64,
+        duration: Duration,
+        minimum_rate: &mut MinimumRate,
+        now: Instant,
+    ) {
         let growth = WINDOW_DURATION.div_duration_f64(duration).min(MAXIMUM_GROWTH);
         let window = (byte_count as f64 * growth) as u64;
         self.window = window.max(window.midpoint(self.window));
-        if byte_count >= SAMPLE_BYTE_COUNT {
-            // Only two sources that are slow together show a slow link.
-            let lower_bound = if self.is_repeating { LOWEST_RATE } else { minimum_rate.0 };
-            minimum_rate.0 =
-                (byte_count as f64 / duration.as_secs_f64() / 4.0).clamp(lower_bound, HIGHEST_RATE);
+        let rate = (byte_count as f64 / duration.as_secs_f64() / 4.0).clamp(LOWEST_RATE, HIGHEST_RATE);
+        // Only two sources that are slow together show a slow link.
+        match self.repetition_time.map(|time| now - time) {
+            Some(wait) if wait < REPETITION_TIMEOUT && duration <= wait => {
+                minimum_rate.0 = Some(HIGHEST_RATE)
+            }
+            _ if byte_count < SAMPLE_BYTE_COUNT => {}
+            Some(wait) if wait >= REPETITION_TIMEOUT => minimum_rate.0 = Some(rate),
+            _ if rate > minimum_rate.get_rate(true) => minimum_rate.0 = Some(rate),
+            _ => {}
         }
     }
 
     pub fn record_useful_response(&mut self, now: Instant) {
-        (self.progress_time, self.stall_count, self.is_repeating) = (now, 0, false);
+        (self.progress_time, self.stall_count, self.repetition_time) = (now, 0, None);
     }
 
     /// Returns when the download is stalled unless more bytes arrive, if the fastest awaited source has `latency`.
     pub fn get_stall_time(&self, latency: Duration, minimum_rate: &MinimumRate) -> Instant {
-        let silence = Duration::from_secs_f64(SILENCE_BYTE_COUNT / minimum_rate.0).max(3 * latency);
+        let silence =
+            Duration::from_secs_f64(SILENCE_BYTE_COUNT / minimum_rate.get_rate(true)).max(3 * latency);
         self.progress_time + (silence.max(MINIMUM_SILENCE) * (self.stall_count + 1)).min(MAXIMUM_SILENCE)
     }
 
     pub fn record_stall(&mut self, now: Instant) {
         (self.progress_time, self.stall_count) = (now, self.stall_count + 1);
+    }
+}
+
+#[test]
+fn only_a_repetition_that_has_waited_lowers_the_minimum_rate() {
+    for (wait, expected) in [(Duration::from_millis(10), HIGHEST_RATE), (REPETITION_TIMEOUT, 4096.0)] {
+        let (now, mut minimum_rate) = (Instant::now(), MinimumRate(Some(HIGHEST_RATE)));
+        let mut pacer = Pacer::new(now);
+        pacer.record_stall(now);
+        pacer.record_request(true, true, now);
+        pacer.record_sample(SAMPLE_BYTE_COUNT, Duration::from_secs(4), &mut minimum_rate, now + wait);
+        assert_eq!(minimum_rate.0, Some(expected));
     }
 }

@@ -174,7 +174,7 @@ impl Download {
         };
         let byte_count = self.pacer.received_byte_count - sent.initial_byte_count;
         if matches!(response, PeerResponse::Headers(_) | PeerResponse::Bodies(_)) {
-            self.pacer.record_sample(byte_count, duration, &mut context.minimum_rate);
+            self.pacer.record_sample(byte_count, duration, &mut context.minimum_rate, context.now);
         }
         let is_useful = match (&sent.request, response) {
             (PeerRequest::Hashes(heights), PeerResponse::Hashes(hashes)) => {
