@@ -22,8 +22,6 @@ use tokio::{
 
 /// Further addresses of one name are ignored.
 pub const MAXIMUM_ADDRESSES_PER_NAME: usize = 8;
-/// The MSS with which a wallet's SYN states that TCP is its only carrier. An overloaded node drops other SYNs first.
-pub const PRIORITY_SEGMENT_BYTES: u32 = 1216;
 /// The delay between connection attempts. The kernel repeats a lost SYN only after a second.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(300);
 /// A single address is tried twice. More would congest a slow link, because the kernels at both ends

@@ -9,7 +9,6 @@ use nix::libc::{
     BPF_X, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::SockFilter;
-use superblock_net::dial::PRIORITY_SEGMENT_BYTES;
 use superblock_wire::datagram::{COOKIELESS_REQUESTS, LOSS_BIT};
 
 use super::sampling::{PRIORITY_SHIFT, PacketKind, SourceFilter};
@@ -19,9 +18,6 @@ const IPV4_MARK: u32 = 1 << 16;
 const UDP_PAYLOAD_OFFSET: u32 = 8;
 const TCP_FLAGS_OFFSET: u32 = 13;
 const TCP_ACK_OR_RST: u32 = 0x14;
-const TCP_OPTIONS_OFFSET: u32 = 20;
-/// The kind and the length of the MSS option, before its 16-bit value.
-const TCP_MSS_OPTION: u32 = 0x0204 << 16;
 /// The bits of a source's threshold that hold the shift of its priority packets.
 const SHIFT_MASK: u32 = 0xf;
 
@@ -60,7 +56,7 @@ pub(super) fn build_program(filters: &[SourceFilter]) -> Vec<SockFilter> {
 }
 
 /// Returns instructions that store a random number in memory word 2, and in word 3 [`SHIFT_MASK`] for a priority packet: a claim request that
-/// follows a loss, or the SYN of a wallet without UDP. A wallet that loses all of those can adopt a lighter fork.
+/// follows a loss. A wallet that loses all of those can adopt a lighter fork.
 fn build_random_draw(kind: PacketKind) -> Vec<SockFilter> {
     let mut program = match kind {
         PacketKind::Claim => vec![
@@ -72,16 +68,7 @@ fn build_random_draw(kind: PacketKind) -> Vec<SockFilter> {
             skip_unless(BPF_JSET, LOSS_BIT.into(), 1),
             encode(BPF_LDX | BPF_IMM, SHIFT_MASK),
         ],
-        PacketKind::Syn => vec![
-            encode(BPF_LDX | BPF_IMM, 0),
-            // A load beyond the packet's end would drop it.
-            encode(BPF_LD | BPF_LEN, 0),
-            skip_unless(BPF_JGE, TCP_OPTIONS_OFFSET + 4, 3),
-            encode(BPF_LD | BPF_ABS | BPF_W, TCP_OPTIONS_OFFSET),
-            skip_unless(BPF_JEQ, TCP_MSS_OPTION | PRIORITY_SEGMENT_BYTES, 1),
-            encode(BPF_LDX | BPF_IMM, SHIFT_MASK),
-        ],
-        PacketKind::Data => vec![encode(BPF_LDX | BPF_IMM, 0)],
+        PacketKind::Data | PacketKind::Syn => vec![encode(BPF_LDX | BPF_IMM, 0)],
     };
     program.extend([
         encode(BPF_LD | BPF_ABS | BPF_W, (SKF_AD_OFF + SKF_AD_RANDOM) as u32),

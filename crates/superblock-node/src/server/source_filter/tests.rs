@@ -233,20 +233,6 @@ mod kernel {
         assert!((0..).take_while(|_| receiver.recv(&mut [0; 9]).unwrap() == 2).count() < 16);
     }
 
-    #[test]
-    fn the_syn_of_a_wallet_without_udp_passes_a_filter_that_drops_most_others() {
-        if !can_filter_tcp() {
-            return eprintln!("skipped: a TCP filter needs CAP_NET_ADMIN");
-        }
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        attach_filters((&listener).into(), &[create_filter(PacketKind::Syn, "127.0.0.1", 0.004)]).unwrap();
-        for _ in 0..16 {
-            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-            socket.set_tcp_mss(superblock_net::dial::PRIORITY_SEGMENT_BYTES).unwrap();
-            socket.connect_timeout(&listener.local_addr().unwrap().into(), Duration::from_secs(20)).unwrap();
-        }
-    }
-
     /// The shipped unit grants no capability.
     #[test]
     fn without_capabilities_datagrams_are_filtered_and_a_refused_filter_drops_no_connect() {
