@@ -22,6 +22,9 @@ const DRAIN_SECONDS: f64 = 0.6;
 const CONGESTED_LOSS: f64 = 0.36;
 /// A higher part makes the node busy. While the gate is closed, this much above the lowest recent loss is congestion.
 const EXCESS_LOSS: f64 = 0.05;
+/// An open gate closes for such an excess over the usual loss too, if the throughput has risen by this factor.
+const LOAD_RISE_FACTOR: f64 = 1.3;
+const USUAL_SECONDS: f64 = 30.0;
 /// The rise per second of that lowest loss.
 const BASE_LOSS_GROWTH: f64 = 0.005;
 /// The loss is a mean over about this time, and at least over [`LOSS_REQUEST_COUNT`] requests.
@@ -133,6 +136,9 @@ pub(crate) struct Controller {
     /// Since the last decrease for a loss.
     loss: Mean,
     recent_loss: Mean,
+    /// Means over [`USUAL_SECONDS`] in which the node had clients and no strain.
+    usual_loss: Mean,
+    usual_throughput: Mean,
     light_request_rate: Mean,
     throughput: Mean,
     ungated_rate: Mean,
@@ -202,6 +208,19 @@ impl Controller {
         self.delay
     }
 
+    /// Returns the loss above which there is congestion. Lossy access links lose as much at any load.
+    fn get_loss_limit(&self) -> f64 {
+        let has_load_risen =
+            self.throughput.get_value() > LOAD_RISE_FACTOR * self.usual_throughput.get_value();
+        CONGESTED_LOSS.min(match self.limit {
+            Some(limit) => limit.base_loss + EXCESS_LOSS,
+            None if has_load_risen && self.usual_loss.get_weight() > LOSS_REQUEST_COUNT / 2.0 => {
+                self.usual_loss.get_value() + EXCESS_LOSS
+            }
+            None => CONGESTED_LOSS,
+        })
+    }
+
     fn add_samples(&mut self, now: f64, duration: f64, delay: f64, samples: &Samples) {
         self.delay += (duration / DELAY_SECONDS).min(0.25) * (delay.min(MAXIMUM_DELAY_SECONDS) - self.delay);
         // A few addresses can report any loss, so heavy sources count only where there are hardly any others.
@@ -212,6 +231,13 @@ impl Controller {
             (light_counts.0 + weight * heavy_counts.0, light_counts.1 + weight * heavy_counts.1);
         let exponent = (duration / LOSS_SECONDS).min(duration / 8.0 + request_count / LOSS_REQUEST_COUNT);
         self.recent_loss.add_samples(loss_count, request_count, exponent.max(duration / 3.0));
+        if self.limit.is_none() && samples.packet_count > 0.0 {
+            // A strain still counts a little, so that lossy links become the usual state.
+            let weight = if self.is_strained() { 0.1 } else { 1.0 };
+            let (exponent, duration) = (weight * duration.min(1.0) / USUAL_SECONDS, duration.min(1.0));
+            self.usual_loss.add_samples(weight * loss_count, weight * request_count, exponent);
+            self.usual_throughput.add_samples(weight * samples.packet_count, weight * duration, exponent);
+        }
         if self.is_loss_current(now) {
             self.loss.add_samples(loss_count, request_count, exponent);
         }
@@ -238,8 +264,7 @@ impl Controller {
         self.add_samples(now, duration, delay, &samples);
         let (throughput, loss, step) =
             (self.throughput.get_value(), self.loss.get_value(), duration.min(0.25));
-        let loss_limit =
-            self.limit.map_or(CONGESTED_LOSS, |limit| CONGESTED_LOSS.min(limit.base_loss + EXCESS_LOSS));
+        let loss_limit = self.get_loss_limit();
         let is_lossy = self.loss.exceeds_share(loss_limit);
         let is_congested = (is_lossy || ends_ramp || self.delay.min(delay) > CONGESTED_DELAY_SECONDS)
             && throughput > MINIMUM_RATE;
@@ -247,7 +272,7 @@ impl Controller {
         self.ramp.update_rate(now, duration, delay.max(self.delay), &samples, carried_rate);
         if is_congested && self.limit.is_none() {
             self.ramp.end_ramp();
-            let (rate, base_loss) = (throughput, CONGESTED_LOSS);
+            let (rate, base_loss) = (throughput, loss_limit);
             self.limit = Some(Limit {
                 rate,
                 rates: Rates { total: rate, gated: rate },

@@ -76,6 +76,14 @@ fn a_bottleneck_that_only_loses_packets_causes_no_collapse() {
 }
 
 #[test]
+fn losses_that_begin_with_a_higher_load_close_the_gate_early() {
+    let model = Model::run(&Scenario { is_hidden: true, ..Scenario::new(50.0, &[(10.0, 0.5), (20.0, 1.2)]) });
+    let (time, _) =
+        model.statuses.iter().find(|(time, status)| *time > 5.0 && status.wait.as_secs_f64() > 0.5).unwrap();
+    assert!((10.0..17.0).contains(time), "{time}");
+}
+
+#[test]
 fn the_rate_follows_a_capacity_that_halves_and_returns() {
     let capacities = vec![(0.0, 400.0), (25.0, 200.0), (45.0, 400.0)];
     let model = Model::run(&Scenario { capacities, ..Scenario::new(400.0, &[(20.0, 3.0)]) });
