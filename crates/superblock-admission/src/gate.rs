@@ -39,6 +39,7 @@ const LOSS_SAMPLE_LIMIT: u16 = 6;
 const PHONE_SESSION_COUNT: f64 = 2.0;
 /// A ticket is accepted this much before its due time, which a cookie rounds.
 const EARLY_TOLERANCE: Duration = Duration::from_millis(20);
+const CLAIMS_PER_SESSION: f64 = 8.0;
 /// With a shorter wait, a hello's sender books for itself at its first request.
 const SHORT_WAIT_SECONDS: f64 = 0.25;
 /// Otherwise one hello in this many gets no ticket, and books for all of them once its address is proven.
@@ -472,6 +473,14 @@ impl Gate {
     /// Records that the node has dropped a request of `source` for lack of time.
     pub fn record_drop(&mut self, now: Duration, source: SourceHash) {
         self.record_setback(now.as_secs_f64(), source);
+    }
+
+    /// Records a hello or a claim request that follows a loss. Its address can be forged, so it can only cause overload marks.
+    pub fn record_unproven_loss(&mut self, now: Duration, source: SourceHash) {
+        let now = now.as_secs_f64();
+        // A direct sync has several claim requests for each session.
+        let total_usage = Usage::from_session_rate(CLAIMS_PER_SESSION * self.busy.get_session_rate());
+        self.marks.record_setback(now, source, self.sources.get_usage(source, now), total_usage);
     }
 
     fn record_setback(&mut self, now: f64, source: SourceHash) {

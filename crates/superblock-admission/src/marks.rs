@@ -1,6 +1,6 @@
 //! Which claims get the overload mark, with which wallets of 0.4.0 back off and every wallet waits longer for this node.
 //!
-//! A *setback* is a request that was dropped or deferred, or whose loss an admitted session reports. Any source can cause its
+//! A *setback* is a request that was dropped or deferred, or whose loss a wallet reports. Any source can cause its
 //! own, so those mark only its replies. A mark for all needs many sources.
 
 use crate::tables::{SOURCE_SLOT_COUNT, Usage, compute_age, compute_decay, convert_to_milliseconds};

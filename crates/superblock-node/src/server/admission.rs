@@ -89,7 +89,7 @@ impl Admission {
         let (gate, now) = (&mut self.state.lock().gate, self.convert_time(now));
         let ticket = gate.answer_hello(now, client, source, wait_limit_ms)?;
         self.metrics.admission().record_ticket(&ticket);
-        Some((ticket, gate.is_busy(now)))
+        Some((ticket, gate.is_busy(now) || gate.has_overload_mark(now, source)))
     }
 
     pub fn admit_datagram(
@@ -128,6 +128,10 @@ impl Admission {
 
     pub fn record_drop(&self, now: Instant, source: IpAddr) {
         self.state.lock().gate.record_drop(self.convert_time(now), self.hash_source(source));
+    }
+
+    pub fn record_unproven_loss(&self, now: Instant, source: IpAddr) {
+        self.state.lock().gate.record_unproven_loss(self.convert_time(now), self.hash_source(source));
     }
 
     pub fn record_queue_delay(&self, delay: Duration) {

@@ -104,6 +104,7 @@ impl DatagramService {
         // The kernel's filter reads only this bit.
         if request.get_cookie().is_none() && datagram.last().is_some_and(|byte| byte & LOSS_BIT != 0) {
             server.socket_load.record_priority_claim(source);
+            server.admission.record_unproven_loss(now, source);
         }
         let class = match &request {
             DatagramRequest::Claim { tag, nonce, .. } => {

@@ -89,6 +89,19 @@ async fn a_ticket_defers_both_carriers_and_is_served_later_from_another_port() {
     }
 }
 
+#[tokio::test]
+async fn claim_requests_that_follow_losses_cause_the_mark_and_no_wait() {
+    let fixture = Fixture::start(create_limits());
+    let client = Client::connect(&fixture).await;
+    for _ in 0..32 {
+        send_request(&client, DatagramRequest::Claim { tag: TAG, nonce: rand::random(), stripe: None }, true)
+            .await;
+    }
+    assert!(has_mark(&client).await);
+    let status = send_hello(&client).await;
+    assert_eq!((status.is_busy, status.ticket.wait_ms), (true, 0));
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn losses_that_one_source_reports_neither_delay_nor_mark_another() {

@@ -59,6 +59,10 @@ impl Admission {
         self.gate.record_traffic(traffic, packet_count);
     }
 
+    pub fn record_unproven_loss(&mut self, now: Duration, phone: usize) {
+        self.gate.record_unproven_loss(now, hash_source(phone));
+    }
+
     pub fn record_drop(&mut self, now: Duration, phone: usize) {
         self.gate.record_drop(now, hash_source(phone));
     }

@@ -100,6 +100,10 @@ impl Population<'_> {
                 let (request, flags) =
                     DatagramRequest::decode_with_flags(&datagram).expect("the client encodes valid requests");
                 let decision = match (&mut core.admission, request.get_cookie()) {
+                    (Some(admission), None) if flags.follows_loss => {
+                        admission.record_unproven_loss(now, phone);
+                        Decision::Invalid
+                    }
                     (_, None) => Decision::Invalid,
                     (None, _) => Decision::Serve,
                     (Some(admission), _) => admission.admit_datagram(now, phone, &request, flags),
