@@ -15,7 +15,7 @@ fn run_with_rival(load: f64, behaviour: Behaviour, rival_load: f64, address_coun
 #[test]
 fn forged_hellos_take_no_token_and_lengthen_no_wait() {
     let control = Model::run(&Scenario::new(CAPACITY, &[(20.0, 2.0)]));
-    assert!(run_with_rival(0.8, Behaviour::ForgeHellos, 50.0, 1 << 30).get_wait(1.5, 1.0) < 0.01);
+    assert_eq!(run_with_rival(0.8, Behaviour::ForgeHellos, 50.0, 1 << 30).get_wait(0.0, 1.0), 0.0);
     let waits = [&run_with_rival(2.0, Behaviour::ForgeHellos, 50.0, 1 << 30), &control]
         .map(|model| model.get_wait(0.0, 0.9));
     assert!(waits[0] < 1.3 * waits[1], "{waits:?}");
@@ -26,7 +26,7 @@ fn a_few_addresses_that_hoard_replay_or_report_losses_delay_no_phone() {
     for behaviour in [Behaviour::HoardTickets, Behaviour::ReplayTicket, Behaviour::ReportLosses] {
         for address_count in [1, 100] {
             let model = run_with_rival(0.5, behaviour, 20.0, address_count);
-            let wait = model.get_wait(8.0, 0.99);
+            let wait = model.get_wait(5.0, 0.99);
             assert!(wait < 0.5, "{behaviour:?} from {address_count} addresses: {wait} s");
         }
     }
