@@ -1,7 +1,6 @@
 //! The HTTP listener for the public: the WebSocket, `/health` and `/live`.
 //!
-//! A connection has one request, so it costs little more than its accept before the scheduler orders its work.
-//! See `journal/entries.md`.
+//! A connection has one request, which is a job of the scheduler unless a trusted proxy sends it. See `journal/entries.md`.
 
 use std::{
     convert::Infallible,
@@ -9,20 +8,30 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use futures_util::FutureExt;
 use hyper::{
     HeaderMap, Method, Request, Response, StatusCode, body::Incoming, header, server::conn::http1,
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
 use ipnet::IpNet;
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{net::TcpStream, sync::oneshot, time::timeout};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 
-use super::{Server, connection, connection_table::ConnectionSlot, metrics::Refusal, websocket};
+use super::{
+    Server, connection,
+    connection_table::{ConnectionSlot, get_source},
+    metrics::Refusal,
+    websocket::MessageStream,
+};
 use crate::http::describe_readiness;
 
 /// The size limit of a request's headers.
 const MAXIMUM_HEADER_BYTES: usize = 8 << 10;
+
+fn is_trusted(address: IpAddr, trusted_proxies: &[IpNet]) -> bool {
+    trusted_proxies.iter().any(|network| network.contains(&address.to_canonical()))
+}
 
 /// Returns the last address in `X-Forwarded-For` that a trusted proxy has written. The client writes the earlier ones.
 fn find_client_ip(remote_ip: IpAddr, headers: &HeaderMap, trusted_proxies: &[IpNet]) -> IpAddr {
@@ -33,7 +42,7 @@ fn find_client_ip(remote_ip: IpAddr, headers: &HeaderMap, trusted_proxies: &[IpN
         text.parse().or_else(|_| text.parse().map(|address: SocketAddr| address.ip())).ok()
     });
     let mut client_ip = remote_ip;
-    while trusted_proxies.iter().any(|network| network.contains(&client_ip.to_canonical()))
+    while is_trusted(client_ip, trusted_proxies)
         && let Some(Some(address)) = addresses.next()
     {
         client_ip = address;
@@ -59,19 +68,18 @@ fn build_response(server: &Server, request: &Request<Incoming>) -> Response<Stri
     response.header(header::CONTENT_TYPE, "text/plain").body(text + "\n").expect("the headers are valid")
 }
 
-/// Answers one request. After an upgrade, the connection is served like one of the node's own port.
-pub(super) async fn serve(
+/// Answers one request. After an upgrade, returns the stream and the client's address.
+async fn answer_request(
     server: Arc<Server>,
     trusted_proxies: Arc<[IpNet]>,
     stream: TcpStream,
-    mut slot: ConnectionSlot,
-) {
-    let (remote_address, client_ip) = (slot.remote_address(), OnceLock::new());
+    remote_ip: IpAddr,
+) -> Option<(MessageStream, IpAddr)> {
+    let client_ip = OnceLock::new();
     let service = service_fn(|request| {
         let response = build_response(&server, &request);
         if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-            client_ip
-                .get_or_init(|| find_client_ip(remote_address.ip(), request.headers(), &trusted_proxies));
+            client_ip.get_or_init(|| find_client_ip(remote_ip, request.headers(), &trusted_proxies));
         }
         std::future::ready(Ok::<_, Infallible>(response))
     });
@@ -80,16 +88,43 @@ pub(super) async fn serve(
         .max_header_size(MAXIMUM_HEADER_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .without_shutdown();
-    // Boxed, so that an open WebSocket does not keep its memory.
-    let (stream, received_bytes) = match timeout(server.limits.upgrade_timeout, Box::pin(exchange)).await {
-        Ok(Ok(parts)) => (parts.io.into_inner(), parts.read_buf.to_vec()),
-        Ok(Err(error)) if error.is_parse() => return server.metrics.record_refusal(Refusal::Invalid),
-        Ok(Err(_)) => return,
-        Err(_) => return server.metrics.record_refusal(Refusal::Timeout),
+    let refusal = match timeout(server.limits.upgrade_timeout, exchange).await {
+        Ok(Ok(parts)) => {
+            let client_ip = *client_ip.get()?;
+            return Some((
+                MessageStream::open(parts.io.into_inner(), parts.read_buf.to_vec()).await,
+                client_ip,
+            ));
+        }
+        Ok(Err(error)) if error.is_parse() => Refusal::Invalid,
+        Ok(Err(_)) => return None,
+        Err(_) => Refusal::Timeout,
     };
-    let Some(client_ip) = client_ip.into_inner() else { return };
+    server.metrics.record_refusal(refusal);
+    None
+}
+
+/// Serves one connection. After an upgrade, it is treated like one of the node's own port.
+pub(super) async fn serve(
+    server: Arc<Server>,
+    trusted_proxies: Arc<[IpNet]>,
+    stream: TcpStream,
+    mut slot: ConnectionSlot,
+) {
+    let (remote_address, (sender, receiver)) = (slot.remote_address(), oneshot::channel());
+    let is_proxy = is_trusted(remote_address.ip(), &trusted_proxies);
+    let answer = answer_request(server.clone(), trusted_proxies, stream, remote_address.ip());
+    // Boxed, so that an open WebSocket does not keep its memory.
+    let answer = Box::pin(answer.map(|upgrade| drop(sender.send(upgrade))));
+    // In the scheduler, all wallets of a proxy would have the share of one source.
+    if is_proxy {
+        answer.await;
+    } else if !server.scheduler.run_connection(get_source(remote_address), |_| answer).await {
+        return server.metrics.record_refusal(Refusal::Overload);
+    }
+    let Ok(Some((stream, client_ip))) = receiver.await else { return };
     slot.set_remote_address(SocketAddr::new(client_ip, remote_address.port()));
-    connection::serve(server, websocket::open_stream(stream, received_bytes).await, slot).await;
+    connection::serve(server, stream, slot).await;
 }
 
 #[cfg(test)]

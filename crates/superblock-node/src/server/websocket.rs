@@ -57,18 +57,20 @@ pub(super) struct MessageStream {
     unread_bytes: Bytes,
 }
 
-/// Continues `stream` after its upgrade. `received_bytes` have followed the HTTP request.
-pub(super) async fn open_stream(stream: TcpStream, received_bytes: Vec<u8>) -> MessageStream {
-    let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .write_buffer_size(0)
-        .max_write_buffer_size(4 * MAXIMUM_WEBSOCKET_MESSAGE_BYTES)
-        .max_message_size(Some(MAXIMUM_WEBSOCKET_MESSAGE_BYTES))
-        .max_frame_size(Some(MAXIMUM_WEBSOCKET_MESSAGE_BYTES));
-    let (reader, writer) = stream.into_split();
-    let stream = tokio::io::join(YieldingReader { reader, has_read: false }, writer);
-    let socket = WebSocketStream::from_partially_read(stream, received_bytes, Role::Server, Some(config));
-    MessageStream { socket: Box::new(socket.await), unread_bytes: Bytes::new() }
+impl MessageStream {
+    /// Continues `stream` after its upgrade. `received_bytes` have followed the HTTP request.
+    pub(super) async fn open(stream: TcpStream, received_bytes: Vec<u8>) -> Self {
+        let config = WebSocketConfig::default()
+            .read_buffer_size(READ_BUFFER_BYTES)
+            .write_buffer_size(0)
+            .max_write_buffer_size(4 * MAXIMUM_WEBSOCKET_MESSAGE_BYTES)
+            .max_message_size(Some(MAXIMUM_WEBSOCKET_MESSAGE_BYTES))
+            .max_frame_size(Some(MAXIMUM_WEBSOCKET_MESSAGE_BYTES));
+        let (reader, writer) = stream.into_split();
+        let stream = tokio::io::join(YieldingReader { reader, has_read: false }, writer);
+        let socket = WebSocketStream::from_partially_read(stream, received_bytes, Role::Server, Some(config));
+        Self { socket: Box::new(socket.await), unread_bytes: Bytes::new() }
+    }
 }
 
 impl ClientStream for MessageStream {}

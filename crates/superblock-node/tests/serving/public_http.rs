@@ -210,6 +210,17 @@ async fn idle_connections_share_the_table_with_tcp_and_evict_only_their_own_sour
 }
 
 #[tokio::test]
+async fn only_the_request_of_a_trusted_proxy_bypasses_the_scheduler() {
+    let limits = ServerLimits { handshake_queue_timeout: Duration::ZERO, ..create_limits() };
+    let request = "GET /live HTTP/1.1\r\n\r\n";
+    let (node, address) = start_node(limits, &[]);
+    assert_eq!(exchange_text(address, request).await, "");
+    node.wait_for_refusals("overload", 1).await;
+    let (_node, address) = start_node(limits, &["127.0.0.1/32"]);
+    assert!(exchange_text(address, request).await.ends_with("live\n"));
+}
+
+#[tokio::test]
 async fn admission_uses_the_forwarded_address_only_from_a_trusted_proxy() {
     for (trusted_proxy, is_deferred) in [("127.0.0.2/32", true), ("127.0.0.1/32", false)] {
         let (node, address) = start_node(create_limits(), &[trusted_proxy]);
