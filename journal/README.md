@@ -37,6 +37,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [devnet-and-verify](devnet-and-verify.md) | The devnet's processes, and what `verify` may claim | |
 | [disk-bounds](disk-bounds.md) | Staged forks, a full disk and a lost tip | |
 | [dispute-costs](dispute-costs.md) | What a dispute costs | |
+| [entries](entries.md) | Entries: many machines under one key, and a WebSocket | |
 | [ergo-comparison](ergo-comparison.md) | Comparing with ergo-nipopow | |
 | [fair-pool](fair-pool.md) | A fair transaction pool | |
 | [figures-0.4](figures-0.4.md) | Figures of 0.4.0 | |
