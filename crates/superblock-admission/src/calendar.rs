@@ -27,8 +27,9 @@ pub(crate) enum Queue {
     Light,
     Heavy,
     Dominant,
-    /// The light sources' calls that are under way. It is independent of the others.
+    /// The calls that are under way, of light sources and of others. These two are independent of the rest.
     Continuation,
+    HeavyContinuation,
 }
 
 impl Queue {
@@ -44,7 +45,7 @@ impl Queue {
 #[derive(Default)]
 pub(crate) struct Calendar {
     /// By queue.
-    end_times: [f64; 4],
+    end_times: [f64; 5],
     /// The booked packets that are due in each [`SLOT_SECONDS`], from the slot with `first_index` on.
     slots: VecDeque<f64>,
     first_index: u64,

@@ -540,9 +540,10 @@ impl Gate {
 }
 
 fn select_queue(usage: Usage, capacity: f64, is_continuation: bool) -> Queue {
-    match Queue::select(usage, capacity) {
-        _ if is_continuation && usage.get_rate() < 2.0 * capacity => Queue::Continuation,
-        queue => queue,
+    match (Queue::select(usage, capacity), is_continuation) {
+        (Queue::Light, true) => Queue::Continuation,
+        (_, true) => Queue::HeavyContinuation,
+        (queue, false) => queue,
     }
 }
 

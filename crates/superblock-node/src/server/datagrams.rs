@@ -121,6 +121,7 @@ impl DatagramService {
             DatagramRequest::Complaint { .. } if !server.node.monitor().is_active() => {
                 return reject_datagram(DatagramOutcome::Invalid);
             }
+            DatagramRequest::Hello { .. } => Class::Hello,
             _ if request.get_cookie().is_none() => Class::Claim,
             _ => match server.admission.admit_datagram(now, path.client, &request, flags) {
                 Decision::Serve => Class::Admitted,

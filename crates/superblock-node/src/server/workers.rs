@@ -145,7 +145,7 @@ impl Workers {
                 let start_time = Instant::now();
                 let is_cold = self.disk.lock().is_cold(start_time);
                 let classes: &[Class] = if is_cold {
-                    &[Class::Claim, Class::RepeatedClaim, Class::Handshake]
+                    &[Class::Claim, Class::RepeatedClaim, Class::Hello, Class::Handshake]
                 } else {
                     &Class::ALL
                 };

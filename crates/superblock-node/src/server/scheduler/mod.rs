@@ -122,7 +122,7 @@ impl Scheduler {
                 }
                 Class::Admitted => ADMITTED_TIMEOUT_FACTOR,
                 Class::RepeatedClaim => REPEATED_TIMEOUT_FACTOR,
-                Class::Claim | Class::Handshake => 1,
+                Class::Claim | Class::Handshake | Class::Hello => 1,
             };
             let timeout = self.limits.datagram_queue_timeout.saturating_mul(factor);
             let job = Job { work: Work::Datagram(datagram), source, queued_at: now, timeout };

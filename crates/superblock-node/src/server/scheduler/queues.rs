@@ -10,8 +10,8 @@ use super::fair_queue::{FairQueue, JobCounts, Order};
 const LENGTH_LIMIT: usize = 32_768;
 /// The weight of [`Class::Admitted`] is its number of sources, up to this.
 const MAXIMUM_ADMITTED_WEIGHT: usize = 6;
-/// The weight of [`Class::RepeatedClaim`]. Anyone can repeat a request, so it must leave the others a share. The two
-/// remaining classes have weight 1, and so at least a twelfth of the time.
+/// The weight of [`Class::RepeatedClaim`]. Anyone can repeat a request, so it must leave the others a share. The three
+/// remaining classes have weight 1, and so at least a thirteenth of the time.
 const REPEATED_CLAIM_WEIGHT: usize = 4;
 
 /// A kind of client work.
@@ -25,14 +25,18 @@ pub(crate) enum Class {
     Handshake,
     /// The claim requests of phones whose timers run. A phone that loses all of them can adopt a lighter fork.
     RepeatedClaim,
+    /// Hellos. Those of an overloading NAT must not displace its claim requests.
+    Hello,
 }
 
 impl Class {
-    pub(crate) const ALL: [Self; 4] = [Self::Admitted, Self::Claim, Self::Handshake, Self::RepeatedClaim];
-    pub(crate) const CLAIMS: [Self; 2] = [Self::Claim, Self::RepeatedClaim];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Admitted, Self::Claim, Self::Handshake, Self::RepeatedClaim, Self::Hello];
+    /// The datagrams without a valid cookie.
+    pub(crate) const CLAIMS: [Self; 3] = [Self::Claim, Self::RepeatedClaim, Self::Hello];
 
     pub(crate) fn get_label(self) -> &'static str {
-        ["admitted", "claim", "handshake", "repeated_claim"][self as usize]
+        ["admitted", "claim", "handshake", "repeated_claim", "hello"][self as usize]
     }
 }
 
@@ -47,7 +51,7 @@ impl<T> Default for ClassQueues<T> {
         let create_queue = |class| match class {
             Class::Admitted => FairQueue::new(Order::OldestFirst, LENGTH_LIMIT),
             // The newest request is the one that its phone has not repeated or abandoned yet.
-            Class::Claim | Class::Handshake | Class::RepeatedClaim => {
+            Class::Claim | Class::Handshake | Class::RepeatedClaim | Class::Hello => {
                 FairQueue::new(Order::NewestFirst, LENGTH_LIMIT)
             }
         };
@@ -95,7 +99,7 @@ impl<T> ClassQueues<T> {
         let weight = match class {
             Class::Admitted => queue.count_waiting_sources().clamp(1, MAXIMUM_ADMITTED_WEIGHT),
             Class::RepeatedClaim => REPEATED_CLAIM_WEIGHT,
-            Class::Claim | Class::Handshake => 1,
+            Class::Claim | Class::Handshake | Class::Hello => 1,
         };
         self.weighted_times[class as usize] += cost / weight as u32;
     }
