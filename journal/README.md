@@ -13,7 +13,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 4. **Overload.** [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
    [node-scheduler](node-scheduler.md) divides a node's time.
 5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [range-table](range-table.md), [peer-network](peer-network.md).
-6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md).
+6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [queries-on-the-scheduler](queries-on-the-scheduler.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md).
 7. **How it is checked.** [checks-that-can-fail](checks-that-can-fail.md), [simulator-judge](simulator-judge.md), [mutation-testing](mutation-testing.md).
 
 ## All decisions
@@ -71,6 +71,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [performance-0.2](performance-0.2.md) | The figures of 0.2.0 | [relay-load](relay-load.md) |
 | [population-model](population-model.md) | Overload on a virtual clock | |
 | [prover-speed](prover-speed.md) | Prover CPU per sync | |
+| [queries-on-the-scheduler](queries-on-the-scheduler.md) | Sends, searches, polls and lists on the scheduler | |
 | [range-table](range-table.md) | One table of requested ranges | |
 | [readiness](readiness.md) | When a node vouches for its tip | partly: [readiness-by-proof](readiness-by-proof.md) |
 | [readiness-by-proof](readiness-by-proof.md) | Auditing a heavier claim, and the start with an old disk | |
