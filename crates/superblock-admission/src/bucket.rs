@@ -57,10 +57,10 @@ impl Class {
     fn get_reserved_rate(self, rates: Rates) -> f64 {
         match self {
             Self::Arrival => 0.0,
-            Self::Continuation => rates.gated / 10.0,
             Self::DueTicket | Self::HeavyTicket | Self::Connection => rates.gated / 5.0,
             // These wallets send claim requests until they are served, so their share must not fall with the ungated traffic.
             Self::Legacy => rates.total / 3.0,
+            Self::Continuation => rates.total / 5.0,
         }
     }
 }

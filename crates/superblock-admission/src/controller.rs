@@ -196,6 +196,10 @@ impl Controller {
         self.limit.is_none_or(|limit| now >= limit.loss_time + LOSS_LAG_SECONDS)
     }
 
+    pub fn has_had_queue(&self) -> bool {
+        self.limit.is_some_and(|limit| limit.has_had_queue)
+    }
+
     pub fn has_queue(&self) -> bool {
         self.delay > TARGET_DELAY_SECONDS
     }

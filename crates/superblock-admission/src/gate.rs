@@ -39,7 +39,6 @@ const LOSS_SAMPLE_LIMIT: u16 = 6;
 const PHONE_SESSION_COUNT: f64 = 2.0;
 /// A ticket is accepted this much before its due time, which a cookie rounds.
 const EARLY_TOLERANCE: Duration = Duration::from_millis(20);
-const CLAIMS_PER_SESSION: f64 = 8.0;
 /// With a shorter wait, a hello's sender books for itself at its first request.
 const SHORT_WAIT_SECONDS: f64 = 0.25;
 /// Otherwise one hello in this many gets no ticket, and books for all of them once its address is proven.
@@ -324,6 +323,7 @@ impl Gate {
         }
         let capacity = self.refill_bucket(seconds);
         let usage = self.sources.add_usage(source, seconds, packet_count);
+        self.marks.record_proof(seconds, source, Usage::from_session_rate(self.busy.get_session_rate()));
         let session = arrival.hash_session().and_then(|hash| self.sessions.find_session(hash));
         let class = match session {
             Some(Session::Admitted { time, packet_count: used_count, request_count })
@@ -405,10 +405,11 @@ impl Gate {
     }
 
     /// Returns whether a session needs no token. A wallet of 0.4.0 repeats its requests until it is served, so dropping them only
-    /// helps while other wallets hold tickets, or against a heavy source.
+    /// helps while other wallets hold tickets, or against a heavy source that has caused a queue.
     fn is_exempt(&self, now: f64, class: Class, usage: Usage) -> bool {
         let is_contended = self.controller.has_limit()
-            && (usage.count_doublings() > 0.0 || self.calendar.get_longest_wait(now) > 0.0);
+            && ((usage.count_doublings() > 0.0 && self.controller.has_had_queue())
+                || self.calendar.get_longest_wait(now) > 0.0);
         self.controller.get_rates().is_none() || (class == Class::Legacy && !is_contended)
     }
 
@@ -478,9 +479,7 @@ impl Gate {
     /// Records a hello or a claim request that follows a loss. Its address can be forged, so it can only cause overload marks.
     pub fn record_unproven_loss(&mut self, now: Duration, source: SourceHash) {
         let now = now.as_secs_f64();
-        // A direct sync has several claim requests for each session.
-        let total_usage = Usage::from_session_rate(CLAIMS_PER_SESSION * self.busy.get_session_rate());
-        self.marks.record_setback(now, source, self.sources.get_usage(source, now), total_usage);
+        self.marks.record_unproven_loss(now, source, self.sources.get_usage(source, now));
     }
 
     fn record_setback(&mut self, now: f64, source: SourceHash) {
