@@ -10,7 +10,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 2. **How it decides.** [trusted-core](trusted-core.md), then [late-claims](late-claims.md) and [dispute-costs](dispute-costs.md).
    [monitors](monitors.md) and [one-evidence](one-evidence.md) close what silence and late claims left open.
 3. **How claims travel.** [transport](transport.md), [datagram-claims](datagram-claims.md), [relayed-claims](relayed-claims.md), [relay-capacity](relay-capacity.md).
-4. **Overload.** [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
+4. **Overload.** [admission](admission.md) is the design. [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
    [node-scheduler](node-scheduler.md) divides a node's time.
 5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [range-table](range-table.md), [peer-network](peer-network.md).
 6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [queries-on-the-scheduler](queries-on-the-scheduler.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md).
@@ -20,6 +20,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 
 | entry | subject | superseded by |
 |---|---|---|
+| [admission](admission.md) | Admission: the entry decides who is served when | |
 | [backup](backup.md) | Backup and restore as commands | |
 | [baseline](baseline.md) | The baseline | |
 | [bindings](bindings.md) | Asynchronous calls and packages | |

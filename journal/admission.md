@@ -1,0 +1,86 @@
+# Admission: the entry decides who is served when
+
+**Problem.** In 0.4.0 a failing sync costs more than a healthy one, so an overload feeds itself. At twice its capacity the network verified 5% of
+that capacity while the phones arrived, and at four times 0.9% of the phones. [overload](overload.md) has nine earlier designs of admission, which needed room at 8 nodes.
+With the relay, a sync needs room at one.
+
+Unless stated, a figure is one run of `scripts/measure-overload --quick` on a busy 32-core virtual machine, without link-time optimization. Ten nodes and their tunnel share
+one core, each packet of a phone costs it 145 µs, and loads are multiples of 240 syncs/s, the capacity of 0.4.0. The wallet was still changing, and equal runs differ widely near a collapse.
+
+## The prototype
+
+It booked tickets at the hello, in a short and a long queue, and set its rate from the delay and from any phone's loss reports. It ran on 20 nodes and one core, where 0.4.0 carried 800 syncs/s.
+
+| case | 0.4.0 | prototype |
+|---|---|---|
+| goodput at 1,600/s | 45/s, 4/s | 1,390/s |
+| verified at 4,000/s | 17% | over 99.99% |
+| verified 60 s after overlapping faults, at 560/s and 720/s | 5%, 25% | 95 to 100%, 63 to 69% |
+| 10% link loss: verified, p99 | 100%, 2.2 s | 87.5%, 15 s |
+| 20 separate machines, 40,000/s and 100,000/s: verified | 97.1%, 89.9% | 98.1%, 95.4% |
+
+At 4,000/s its goodput of 837 to 1,154/s fell to 12 without the controller, to 57 without tickets, and to 444 without admission for sends. Without the loss signal, the fork's overload ended at 0%.
+
+It failed in these ways. Retries after a refusal caused a collapse of their own. A target delay of 20 ms starved the service, because each block stalls the core for longer. Three small changes of the
+loss controller moved one case between 52% and 100%, and it oscillated with a period of 20 s. Near the capacity it lost 2% that 0.4.0 served. Forged hellos took every ticket, and a few false reports stopped a node.
+
+## The design
+
+`superblock-admission` is pure, so the simulator and a model in its tests run the real code. It counts work in packets.
+
+| decision | reason |
+|---|---|
+| A hello is a padded claim request. | A node of 0.4.0 answers it, so an upgrade needs no timeout. |
+| A ticket is the 8-byte cookie: a kind, a time, a serial number and 32 bits of MAC. | No format changes. A blind forgery takes 4 billion packets, and shows no success. |
+| The gate is at the first request with a cookie. One hello in 8 gets no ticket, and books for the others. | A forged hello takes nothing, and a waiting phone costs 2.25 packets. |
+| Under congestion the rate follows the measured throughput, not the previous rate. | The first rate is right at any scale, and hellos that fill the link cause no spiral. |
+| One bucket, with a threshold that rises with the logarithm of a source's usage | That is max-min fair and work-conserving without a second controller. |
+| The calendar shrinks when under 40% of the due tickets return. | Refused phones keep their tickets, and most never use them. |
+| Losses count only from admitted sessions, and from heavy sources only if there are no others. | In the model, 100 addresses with false reports made phones wait 44 s without that. |
+
+**Rejected by reasoning.** A ticket's lateness as the signal of delay: it includes the queue at the time of its issue. A calendar that fills the first free slot: bookings lag
+by a round trip, so the tickets of that round trip would all get that slot.
+
+## What each change gave
+
+In the model, at 2 times the capacity, 1,000 syncs/s and for the whole drain:
+
+| change | goodput |
+|---|---|
+| decrease by 30%, then accelerating growth; two requests after a wait | 0.60 |
+| a rate proportional to the delay, and one request after a wait, so that a second deferral costs 2 packets and not 4 | 0.87 |
+| the ramp, while its bookings stayed in the calendar | 0.48 |
+| without those, and with a reserve for further hellos | 0.79 |
+
+On real processes, each row includes those above it:
+
+| change | load | verified |
+|---|---|---|
+| the first gate (`82274375`) | 570/s | 26% |
+| busy from the sixth hello of a surge | 570/s | 49%, 23% |
+| the wallet's silent hellos back off, and a strained relay waits 1 s | 570/s | 25% |
+| an admission pays for the whole sync at once. A relay request had paid a third, so each reserved share was three times its size. | 570/s | **100%** |
+| the same | 1,200/s | 2% |
+| the ramp | 1,200/s | 4% |
+| silent hellos at 0, 0.6, 2.2 and 5.8 s, and a late hello is still answered | 1,200/s | 99% |
+| a slower rise of the rate; then fewer early tickets and later further hellos | 1,200/s | 60%; 28% |
+| no connect after a busy node's datagram | 1,200/s | **100%**, at 321/s |
+
+Rows that fall show how near a cliff these runs are, and not that the change harms. **The wallet's silence decides the result, and the node cannot repair it.** Once the tunnel fills, a node
+gets no CPU time for seconds. Every waiting phone then repeats and connects, and the kernel completes those connects at a dozen packets each.
+
+- **A backlog of 4 while the node stalls** did not help: 34% against 28% after faults, and no recovery. It was not kept.
+- **Dropping the requests of 0.4.0 beyond their share** made `collapse_under_fork` end at 12%. A drop saves nothing on an inbound link, and the wallet repeats. They are now dropped only while others hold tickets, or
+  for a heavy source that has caused a queue: 100%.
+- **Ignoring the losses that claim requests report** left a node behind a full link without overload marks.
+- **Hellos in the queue of the claim requests:** 4 of 50 wallets behind the load's address adopted a lighter fork. With a queue of their own and a newer wallet, none did in two runs.
+- **The priority of repeated claim requests stays.** After that result, we did not try its removal.
+
+## Roofline
+
+The tunnel carries about 6,500 packets/s, and the nodes take a fifth of the core, which leaves 5,200. A direct sync has 27 packets. A relayed one has 13: a hello, a relay request, a data request, and their
+replies, of which 6 to 8 are proof data. The limit is thus 400 syncs/s. We measured a capacity of 364/s, 1.5 times that of 0.4.0, and a goodput of 400/s at twice that capacity.
+More needs a smaller update.
+
+A waiting phone costs 2.25 packets, and one more for each further hello. At 1,200/s that is 60 to 95% of the tunnel, so the goodput is low until the arrivals end. At 2,400/s the first hellos and their replies
+alone need all of it: 18% verified, and the network collapsed. On such a link, no node can meet a goodput of 90% at ten times the capacity.
