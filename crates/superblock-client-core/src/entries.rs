@@ -43,7 +43,7 @@ pub(crate) enum Admission {
 
 #[derive(Debug)]
 pub(crate) struct EntrySearch {
-    /// The index and the replica count of each node, in random order. A hostile node can always be the fastest, so speed never counts.
+    /// The index and the replica count of each node, in random order with the remembered ones last. A hostile node can always be the fastest, so speed never counts.
     nodes: Vec<(usize, usize)>,
     /// Counts the choices from a random start. It selects the replica too, so consecutive connects try both address families.
     position: usize,
@@ -64,6 +64,7 @@ impl EntrySearch {
             let mut nodes =
                 Vec::from_iter((first_index..).zip(candidates.iter().map(|node| node.replica_count.max(1))));
             nodes.shuffle(generator);
+            nodes.sort_by_key(|(index, _)| candidates[index - first_index].is_remembered);
             nodes.into_iter().take(limit)
         });
         Self {
@@ -141,9 +142,9 @@ impl EntrySearch {
         self.position = position.map_or(self.position, |position| position + 1);
     }
 
-    /// Returns whether no machine has answered, and the hellos have failed as if the device had no network.
+    /// Returns whether no machine has answered, and requests have failed as if the device had no network.
     pub(crate) fn is_offline(&self, table: &RequestTable) -> bool {
-        let entries = self.hello_ids.iter().filter_map(|id| table.entries().get(id));
+        let entries = table.entries().values();
         table.list_answering_machines().next().is_none()
             && entries.filter(|entry| entry.is_unreachable).count() >= UNREACHABLE_LIMIT.min(self.nodes.len())
     }

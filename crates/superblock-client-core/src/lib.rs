@@ -4,14 +4,11 @@
 //! Wallets use `superblock-client`. This crate's API can change in any release.
 
 pub mod call;
-#[allow(dead_code, reason = "the sync and the queries are moving onto it")]
 mod entries;
 mod json;
 pub mod peers;
 pub mod query;
-#[allow(dead_code, reason = "the sync and the queries are moving onto the scheduler")]
 mod requests;
-#[allow(dead_code, reason = "the sync and the queries are moving onto it")]
 mod scheduler;
 pub mod state;
 pub mod sync;

@@ -4,7 +4,7 @@ use std::{iter, sync::Arc, time::Duration};
 
 use superblock_testkit::adversary::{Action, convert_script};
 use superblock_wire::{
-    Request, Response,
+    EntryStatus, Request, Response, StreamHello,
     datagram::{Chunk, DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, set_overload_mark},
     decode, encode,
 };
@@ -111,7 +111,14 @@ impl SimulatedPeer {
                         _ => responder(context, request),
                     };
                     let is_whole_answer = index == 0 && is_unknown_tip(message, &answer);
-                    actions.extend(alter(context, request, answer));
+                    let is_hello = StreamHello::from_request(request).is_some();
+                    if is_hello && is_whole_answer {
+                        // The first request of the round stands for all of it.
+                        return unpack_requests(message)
+                            .get(1)
+                            .map_or(answer.clone(), |first| alter(context, first, answer));
+                    }
+                    actions.extend(if is_hello { answer } else { alter(context, request, answer) });
                     if is_whole_answer {
                         break;
                     }
@@ -163,12 +170,17 @@ impl SimulatedPeer {
         Self { answer_datagram, ..self }
     }
 
-    /// Returns this peer, whose first machine sends each claim datagram with the overload mark.
+    /// Returns this peer, whose first machine says in each claim datagram and hello reply that it is busy.
     pub fn add_overload_marks(self) -> Self {
         self.alter_datagrams(|_, _, mut actions| {
             for action in &mut actions {
                 if let Action::Send(datagram) = action {
                     set_overload_mark(datagram);
+                    if let Some(DatagramReply::Hello { tag, status }) = DatagramReply::decode(datagram) {
+                        *datagram =
+                            DatagramReply::Hello { tag, status: EntryStatus { is_busy: true, ..status } }
+                                .encode();
+                    }
                 }
             }
             actions

@@ -12,7 +12,7 @@ use superblock_testkit::{
     chains::{READABLE, build_branch},
 };
 use superblock_wire::{
-    StreamResponder, TipSource,
+    AdmissionStage, StreamResponder, TipSource,
     datagram::DatagramResponder,
     encode,
     message::{ShortHash, shorten_hash},
@@ -55,7 +55,47 @@ impl TipSource for ServedTips {
     }
 }
 
+/// A busy node, with its wait for each stage.
+struct QueueingSource<F> {
+    prover: Arc<Prover>,
+    get_wait: F,
+}
+
+impl<F: Fn(AdmissionStage) -> Duration> TipSource for QueueingSource<F> {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        self.prover.clone()
+    }
+
+    fn find_prover(&self, tip: &ShortHash) -> Option<Arc<Prover>> {
+        self.prover.find_prover(tip)
+    }
+
+    fn is_ready(&self) -> bool {
+        true
+    }
+
+    fn is_busy(&self) -> bool {
+        true
+    }
+
+    fn get_wait(&self, stage: AdmissionStage) -> Duration {
+        (self.get_wait)(stage)
+    }
+}
+
 impl SimulatedPeer {
+    /// Returns a busy node with the chain of `prover`. `get_wait` gets the time and the stage of each request that needs admission.
+    pub fn from_queue(
+        prover: &Arc<Prover>,
+        get_wait: impl Fn(Duration, AdmissionStage) -> Duration + Copy + Send + Sync + 'static,
+    ) -> Self {
+        let prover = prover.clone();
+        Self::from_source(move |context| QueueingSource {
+            prover: prover.clone(),
+            get_wait: move |stage| get_wait(context.now, stage),
+        })
+    }
+
     /// Returns a peer that follows the protocol for the tips that `get_source` returns at each request.
     pub fn from_source<S: TipSource>(get_source: impl Fn(PeerContext) -> S + Send + Sync + 'static) -> Self {
         let get_source = Arc::new(get_source);

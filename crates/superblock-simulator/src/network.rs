@@ -13,7 +13,7 @@ use superblock_client_core::sync::{
 };
 use superblock_testkit::adversary::Action;
 use superblock_wire::{
-    ClaimDetails, Complaint, Request, Response,
+    ClaimDetails, Complaint, Request, Response, StreamHello,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Nonce, Subject},
     decode, enable_signature_cache,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash},
@@ -109,6 +109,13 @@ fn find_nonce(message: &Request) -> Option<Nonce> {
     })
 }
 
+fn is_claim_request(message: &Request) -> bool {
+    let is_claim = |request: &Request| {
+        matches!(request, Request::Claim | Request::Update { .. } | Request::SignedClaim { .. })
+    };
+    unpack_requests(message).iter().any(is_claim)
+}
+
 pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
     enable_signature_cache();
     let mut random = Pcg64Mcg::seed_from_u64(setup.seed);
@@ -143,13 +150,21 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
             while let Some(&serial) = network.connections.keys().next() {
                 network.close_connection(serial);
             }
-            let Network { now: elapsed, longest_queue_delay, records: mut peers, relays, complaints, .. } =
-                network;
+            let Network {
+                now: elapsed,
+                timeout_count,
+                longest_queue_delay,
+                records: mut peers,
+                relays,
+                complaints,
+                ..
+            } = network;
             let entries = peers.split_off(setup.peers.len() + setup.monitors.len());
             let (monitors, attestations) = (peers.split_off(setup.peers.len()), relays.attestations);
             return SyncRecord {
                 outcome,
                 elapsed,
+                timeout_count,
                 longest_queue_delay,
                 peers,
                 monitors,
@@ -238,7 +253,7 @@ impl Network<'_> {
         assert!(datagram.len() <= MAXIMUM_DATAGRAM_SIZE, "the client sent {} bytes at once", datagram.len());
         let request = DatagramRequest::decode(datagram).expect("the client encodes valid datagrams");
         let (peer, relay_request) = (self.setup.get_machine(endpoint), find_relay_datagram(&request));
-        if !matches!(request, DatagramRequest::Hello { .. } | DatagramRequest::Attest { .. }) {
+        if matches!(request, DatagramRequest::Claim { .. }) {
             self.records[endpoint.peer].asked_time.get_or_insert(self.now);
         }
         let request_index = self.records[endpoint.peer].datagrams.len();
@@ -337,7 +352,7 @@ impl Network<'_> {
         if let Request::Complaint(complaint) = &request {
             self.record_complaint(id.endpoint, complaint);
         }
-        if !matches!(request, Request::Attest(_)) {
+        if is_claim_request(&request) {
             self.records[id.endpoint.peer].asked_time.get_or_insert(self.now);
         }
         let connection =
@@ -360,7 +375,8 @@ impl Network<'_> {
         connection.stream.send_request(time, &request, exchange_index, complete_actions, loss);
         trace!(now = ?self.now, connection = ?id, requests = ?unpack_requests(&request), "message sent");
         record.message_count += 1;
-        record.requests.extend(unpack_requests(&request));
+        let requests = unpack_requests(&request).into_iter();
+        record.requests.extend(requests.filter(|request| StreamHello::from_request(request).is_none()));
     }
 
     /// Returns the packet that has waited longest for the client's link, with the time of its last byte.
@@ -485,7 +501,14 @@ impl Network<'_> {
                 let exchange = &mut record.exchanges[exchange_index];
                 (exchange.end_time, exchange.is_answered) = (now, is_last);
                 let (request_time, request) = (exchange.start_time, &connection.exchanges[&exchange_index]);
-                record.has_message |= !matches!(request, Request::Attest(_));
+                // An entry that is not drawn can neither claim nor be refuted.
+                let is_drawn =
+                    record.asked_time.is_some_and(|time| time <= request_time) || is_claim_request(request);
+                record.has_message |= is_drawn
+                    && !matches!(
+                        decode(&message),
+                        Ok(Response::Hello(_) | Response::Wait(_) | Response::Attestations(_))
+                    );
                 let claimed = match decode(&message) {
                     Ok(Response::RelayedClaims(reply)) => {
                         if let Some((Subject::Claim, request)) = find_relay_request(request) {
@@ -516,9 +539,15 @@ impl Network<'_> {
                     Ok(Response::UnknownTip { claim, details }) => Some((claim, Some(details))),
                     _ => None,
                 };
-                self.records[id.endpoint.peer].claims.extend(claimed.map(|(claim, details)| {
-                    DeliveredClaim { time: now, request_time, replica: id.endpoint.replica, claim, details }
-                }));
+                self.records[id.endpoint.peer].claims.extend(claimed.filter(|_| is_drawn).map(
+                    |(claim, details)| DeliveredClaim {
+                        time: now,
+                        request_time,
+                        replica: id.endpoint.replica,
+                        claim,
+                        details,
+                    },
+                ));
                 return self.machine.handle_input(now, Input::Message(id, &message));
             }
             None => return,

@@ -131,6 +131,8 @@ pub struct SyncRecord {
     pub outcome: SyncOutcome,
     /// The virtual time until the result.
     pub elapsed: Duration,
+    /// The number of times that the client's timer has fired.
+    pub timeout_count: usize,
     /// The longest time for which a packet waited behind others on the client's link.
     pub longest_queue_delay: Duration,
     /// One record per candidate.

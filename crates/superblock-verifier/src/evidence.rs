@@ -7,8 +7,8 @@ use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
 use superblock_wire::{Claim, ClaimDetails, Complaint, PublicKey, SigningKey, message::list_named_ancestors};
 
 use crate::{
-    HEADER_BUDGET, KnownTipRecord, Policy, RequestId, StoredChain, Tip, WrongReply, monitors::Monitor,
-    stalls::ClaimMachines, tip::NamedBlock,
+    Endpoint, HEADER_BUDGET, KnownTipRecord, Policy, RequestId, StoredChain, Tip, WrongReply,
+    monitors::Monitor, stalls::ClaimMachines, tip::NamedBlock,
 };
 
 /// Identifies a peer by its position in the draw.
@@ -174,6 +174,8 @@ pub struct Evidence {
     pub(crate) claims: Vec<ClaimRecord>,
     pub(crate) tips: Vec<Tip>,
     pub(crate) is_over_budget: bool,
+    /// The headers from machines that are not drawn.
+    entry_header_count: usize,
     pub(crate) pool: HeaderPool,
     /// Ancestry proofs from Noise connections that wait for their tip's proof.
     pub(crate) ancestries: Vec<(PeerIndex, TipIndex, AncestryProof)>,
@@ -220,6 +222,7 @@ impl Evidence {
             claims: Vec::new(),
             tips: Vec::new(),
             is_over_budget: false,
+            entry_header_count: 0,
             pool,
             ancestries: Vec::new(),
             updates: Vec::new(),
@@ -248,7 +251,7 @@ impl Evidence {
         request: RequestId,
     ) -> usize {
         self.find_claim(peer, tip).unwrap_or_else(|| {
-            self.charge_headers(peer, 1);
+            self.charge_headers(Some(peer), 1);
             self.claims.push(ClaimRecord {
                 peer,
                 replica: None,
@@ -305,9 +308,10 @@ impl Evidence {
     }
 
     /// Returns false, and ends the sync, if the headers exceed the budget.
-    pub(crate) fn charge_headers(&mut self, peer: PeerIndex, header_count: usize) -> bool {
+    pub(crate) fn charge_headers(&mut self, peer: Option<PeerIndex>, header_count: usize) -> bool {
         self.is_over_budget |= self.count_headers() + header_count > HEADER_BUDGET;
-        self.peers[peer.0].header_count += if self.is_over_budget { 0 } else { header_count };
+        *peer.map_or(&mut self.entry_header_count, |peer| &mut self.peers[peer.0].header_count) +=
+            if self.is_over_budget { 0 } else { header_count };
         !self.is_over_budget
     }
 
@@ -337,6 +341,11 @@ impl Evidence {
 
     pub(crate) fn find_claim(&self, peer: PeerIndex, tip: TipIndex) -> Option<usize> {
         self.claims.iter().position(|claim| claim.peer == peer && claim.tip == tip)
+    }
+
+    /// Returns the peer of `endpoint`, if that is drawn. Any other machine is only an entry.
+    pub fn find_drawn_peer(&self, endpoint: Endpoint) -> Option<PeerIndex> {
+        self.peers.get(endpoint.peer).is_some_and(|peer| peer.is_drawn).then_some(PeerIndex(endpoint.peer))
     }
 
     /// Returns the network's rules.
@@ -382,7 +391,7 @@ impl Evidence {
 
     /// Returns the number of headers from all peers, duplicates included.
     pub fn count_headers(&self) -> usize {
-        self.list_drawn_peers().map(|(_, peer)| peer.header_count).sum()
+        self.list_drawn_peers().map(|(_, peer)| peer.header_count).sum::<usize>() + self.entry_header_count
     }
 
     /// Returns whether a reply has exceeded the header budget, which ends the sync.

@@ -1,7 +1,8 @@
 //! The replies about a tip.
 //!
 //! A wrong reply over Noise refutes its peer. A datagram can come from anyone, so it is tried on a copy of
-//! the tip's facts, and discarded whole if anything is wrong with it.
+//! the tip's facts, and discarded whole if anything is wrong with it. The peer of a reply is `None` for an entry that
+//! is not drawn.
 
 use superblock_proof::{ProofHeader, Segment, Update};
 use superblock_wire::Response;
@@ -60,9 +61,16 @@ impl Evidence {
     }
 
     /// Checks the ancestors that `peer` has named for `index` against `tip`, the facts about it.
-    fn check_named_ancestors(&self, peer: PeerIndex, index: TipIndex, tip: &Tip) -> Result<(), WrongReply> {
-        let mut ancestors =
-            self.find_claim(peer, index).into_iter().flat_map(|claim| self.claims[claim].ancestors);
+    fn check_named_ancestors(
+        &self,
+        peer: Option<PeerIndex>,
+        index: TipIndex,
+        tip: &Tip,
+    ) -> Result<(), WrongReply> {
+        let mut ancestors = peer
+            .and_then(|peer| self.find_claim(peer, index))
+            .into_iter()
+            .flat_map(|claim| self.claims[claim].ancestors);
         let false_ancestor = ancestors.find(|named| tip.check_ancestor(*named) == Some(false));
         false_ancestor.map_or(Ok(()), |(height, _)| Err(WrongReply::FalseAncestor { height }))
     }
@@ -77,7 +85,7 @@ impl Evidence {
     /// An error refutes the peer. Past the budget, responses are not examined.
     pub(crate) fn add_response(
         &mut self,
-        peer: PeerIndex,
+        peer: Option<PeerIndex>,
         index: TipIndex,
         expected: &Expected,
         response: Response,
@@ -88,7 +96,9 @@ impl Evidence {
         let (mut tip, mut headers) = (self.get_tip(index).clone(), Vec::new());
         let result = self.apply_response(&mut tip, expected, &response, &mut headers);
         let result = result.and_then(|next| self.check_named_ancestors(peer, index, &tip).map(|()| next));
-        if let (Ok(_), None, Response::Ancestry(Some(ancestry))) = (&result, tip.proof(), response) {
+        if let (Ok(_), None, Response::Ancestry(Some(ancestry)), Some(peer)) =
+            (&result, tip.proof(), response, peer)
+        {
             self.ancestries.push((peer, index, ancestry));
         }
         self.replace_tip(index, tip, &headers);
@@ -99,7 +109,7 @@ impl Evidence {
     /// true, unless it is wrong or would refute anything. `peer` only gets the credit.
     fn add_unauthenticated(
         &mut self,
-        peer: PeerIndex,
+        peer: Option<PeerIndex>,
         index: TipIndex,
         apply: impl FnOnce(&Self, &mut Tip, &mut Vec<ProofHeader>) -> Option<usize>,
     ) -> bool {
@@ -116,7 +126,7 @@ impl Evidence {
     /// Adds the `responses` of a datagram, and returns true, if they are the whole answer that is `expected`.
     pub(crate) fn add_body(
         &mut self,
-        peer: PeerIndex,
+        peer: Option<PeerIndex>,
         index: TipIndex,
         expected: &Expected,
         responses: &[Response],
@@ -134,7 +144,7 @@ impl Evidence {
     }
 
     /// Adds the `update` of a datagram, and returns true, if it has valid proof headers.
-    pub(crate) fn add_update(&mut self, peer: PeerIndex, index: TipIndex, update: Update) -> bool {
+    pub(crate) fn add_update(&mut self, peer: Option<PeerIndex>, index: TipIndex, update: Update) -> bool {
         let is_accepted = self.add_unauthenticated(peer, index, |evidence, tip, headers| {
             *headers = evidence.apply_segment(tip, 0, &update.segment).ok()?;
             Some(headers.len()).filter(|count| *count > 0)

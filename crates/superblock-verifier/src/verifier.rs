@@ -40,6 +40,9 @@ struct RequestNonce {
 #[derive(Debug)]
 struct RequestState {
     endpoint: Endpoint,
+    /// `None` if that was not drawn when the request was opened. Its replies then carry no claim of its own, and neither
+    /// they nor their absence count against any peer.
+    peer: Option<PeerIndex>,
     nonce: RequestNonce,
     /// Whether it is the first request for the machine's claim.
     ends_window: bool,
@@ -238,6 +241,12 @@ impl Verifier {
         RequestNonce { value: seed.as_ref().map_or(mark_nonce(salt), NonceSeed::derive_nonce), seed }
     }
 
+    /// Returns whether UDP applies to a request to `endpoint` that is opened now.
+    pub fn uses_datagrams(&self, endpoint: Endpoint) -> bool {
+        let peer = self.evidence.find_drawn_peer(endpoint);
+        peer.map_or(self.evidence.policy.uses_datagrams, |peer| self.evidence.uses_datagrams(peer))
+    }
+
     fn open_request(
         &mut self,
         endpoint: Endpoint,
@@ -245,21 +254,18 @@ impl Verifier {
         questions: Vec<Question>,
         limit: TimeLimit,
     ) -> RequestId {
-        assert!(self.evidence.peers[endpoint.peer].is_drawn, "{endpoint:?} has not been drawn");
-        let id = self.timeouts.open_request(
-            endpoint,
-            limit,
-            self.evidence.uses_datagrams(PeerIndex(endpoint.peer)),
-        );
-        self.evidence.peers[endpoint.peer].is_asked = true;
+        let id = self.timeouts.open_request(endpoint, limit, self.uses_datagrams(endpoint));
+        let peer = self.evidence.find_drawn_peer(endpoint);
+        peer.inspect(|peer| self.evidence.peers[peer.0].is_asked = true);
         let state = RequestState {
             endpoint,
+            peer,
             nonce: self.create_nonce(),
             ends_window: false,
             lacks_datagrams: false,
             relayed_peers: Vec::new(),
             tip,
-            claim: tip.and_then(|tip| self.evidence.find_claim(PeerIndex(endpoint.peer), tip)),
+            claim: peer.zip(tip).and_then(|(peer, tip)| self.evidence.find_claim(peer, tip)),
             questions,
             pending: VecDeque::new(),
             details: ClaimDetails::default(),
@@ -273,6 +279,7 @@ impl Verifier {
 
     /// Opens a request for the claim of `endpoint`, a machine of a drawn peer.
     pub fn open_claim_request(&mut self, endpoint: Endpoint, kind: ClaimKind) -> RequestId {
+        assert!(self.evidence.find_drawn_peer(endpoint).is_some(), "{endpoint:?} has not been drawn");
         let questions = list_claim_questions(
             self.evidence.get_stored_height().filter(|_| kind == ClaimKind::FirstWithUpdate),
         );
@@ -310,6 +317,11 @@ impl Verifier {
         self.defers_datagrams = true;
     }
 
+    /// Turns UDP on for further requests, if it has been deferred.
+    pub fn resume_datagrams(&mut self) {
+        self.evidence.policy.uses_datagrams |= self.defers_datagrams;
+    }
+
     /// Returns whether `id` has timed out in that way, so that a new request must replace it.
     pub fn needs_datagrams(&self, id: RequestId) -> bool {
         self.requests[&id].lacks_datagrams
@@ -317,7 +329,7 @@ impl Verifier {
             && self.timeouts.has_expired(id)
     }
 
-    /// Opens a request with which `endpoint` relays the claims of up to 32 drawn `peers` whose signing keys are
+    /// Opens a request with which any `endpoint` relays the claims of up to 32 drawn `peers` whose signing keys are
     /// known. Its timeout has no effect.
     pub fn open_relay_request(&mut self, endpoint: Endpoint, peers: &BTreeSet<PeerIndex>) -> RequestId {
         let id = self.open_request(endpoint, None, Vec::new(), self.evidence.policy.get_claim_limit());
@@ -339,7 +351,7 @@ impl Verifier {
         id
     }
 
-    /// Opens a request to `endpoint`, a machine of a drawn peer, for what is unknown of `round`, if anything.
+    /// Opens a request to any `endpoint` for what is unknown of `round`, if anything.
     pub fn open_round(&mut self, endpoint: Endpoint, tip: TipIndex, round: &Round) -> Option<RequestId> {
         let questions =
             Some(self.evidence.list_questions(tip, round)).filter(|questions| !questions.is_empty())?;
@@ -405,11 +417,17 @@ impl Verifier {
         }
     }
 
-    /// Adds the next response of that attempt, which Noise has authenticated. A wrong one refutes its peer.
+    /// Adds the next response of that attempt, which Noise has authenticated. A wrong one refutes its peer, and only ends
+    /// the attempt at an entry.
     pub fn add_message(&mut self, id: RequestId, message: &[u8]) {
         if let Err(wrong_reply) = self.add_response(id, message) {
-            self.evidence.refute_peer(PeerIndex(self.requests[&id].endpoint.peer), wrong_reply);
-            self.timeouts.cancel_request(id);
+            match self.requests[&id].peer {
+                Some(peer) => {
+                    self.evidence.refute_peer(peer, wrong_reply);
+                    self.timeouts.cancel_request(id);
+                }
+                None => self.get_request_mut(id).pending.clear(),
+            }
         }
         self.record_first_answer();
     }
@@ -434,17 +452,21 @@ impl Verifier {
         let (state, evidence) =
             (self.requests.get_mut(&id).expect("this verifier has opened the request"), &mut self.evidence);
         let Some((request, expected)) = state.pending.pop_front() else { return Ok(()) };
-        let (peer, origin) = (PeerIndex(state.endpoint.peer), state.get_origin());
-        match (&expected, decode(message).map_err(|error| WrongReply::Malformed(error.to_string()))?) {
-            (Expected::Details, Response::Details { details, signing_key }) => {
+        let origin = state.get_origin();
+        match (
+            &expected,
+            decode(message).map_err(|error| WrongReply::Malformed(error.to_string()))?,
+            state.peer,
+        ) {
+            (Expected::Details, Response::Details { details, signing_key }, _) => {
                 (state.details, state.known_tips) = (details, Vec::new());
                 evidence.peers[state.endpoint.peer].stated_signing_key = Some(signing_key);
             }
-            (Expected::Details, Response::KnownTips { details, signing_key, known_tips }) => {
+            (Expected::Details, Response::KnownTips { details, signing_key, known_tips }, _) => {
                 (state.details, state.known_tips) = (details, known_tips);
                 evidence.peers[state.endpoint.peer].stated_signing_key = Some(signing_key);
             }
-            (Expected::Claim, Response::Claim(claim)) => {
+            (Expected::Claim, Response::Claim(claim), Some(peer)) => {
                 let tip = evidence.add_claim(peer, origin, id, &claim, Some(&state.details))?;
                 match claim.is_ready {
                     true => evidence.expire_known_tips(peer, origin, id, &state.known_tips),
@@ -454,11 +476,11 @@ impl Verifier {
                 }
                 state.claimed_tip = Some(tip);
             }
-            (Expected::RelayedClaims, Response::RelayedClaims(relayed)) => {
+            (Expected::RelayedClaims, Response::RelayedClaims(relayed), _) => {
                 self.add_relayed_claims(id, &relayed);
                 return Ok(());
             }
-            (_, Response::SignedClaim { signed, known_tips })
+            (_, Response::SignedClaim { signed, known_tips }, Some(peer))
                 if evidence.has_monitors()
                     && (state.tip.is_some() || matches!(expected, Expected::SignedClaim)) =>
             {
@@ -471,14 +493,14 @@ impl Verifier {
                 }
                 return Ok(());
             }
-            (_, Response::UnknownTip { claim, details })
+            (_, Response::UnknownTip { claim, details }, Some(peer))
                 if state.tip.is_some() && !evidence.has_monitors() =>
             {
                 let new_tip = evidence.add_claim(peer, origin, id, &claim, Some(&details))?;
                 self.record_unknown_tip(id, new_tip);
                 return Ok(());
             }
-            (_, response) => {
+            (_, response, peer) => {
                 let tip = state.tip.or(state.claimed_tip).ok_or_else(create_unrequested_error)?;
                 if let Some(next) = evidence.add_response(peer, tip, &expected, response)? {
                     state.pending.push_front((request, next));
@@ -507,7 +529,7 @@ impl Verifier {
     pub fn add_signed_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
         let state = &self.requests[&id];
         let is_claim_request = state.tip.is_none();
-        let is_valid = self.verify_claim(PeerIndex(state.endpoint.peer), id, None, signed).is_some();
+        let is_valid = state.peer.and_then(|peer| self.verify_claim(peer, id, None, signed)).is_some();
         self.record_answer(id, |_| is_valid && is_claim_request);
         is_valid
     }
@@ -612,15 +634,14 @@ impl Verifier {
 
     /// Adds the unauthenticated `body`, and returns true, if it answers `request`, a question of the round `id`.
     pub fn add_body(&mut self, id: RequestId, request: &Request, body: &[u8]) -> bool {
-        let RequestState { endpoint, tip: Some(tip), questions, .. } = &self.requests[&id] else {
+        let RequestState { peer, tip: Some(tip), questions, .. } = &self.requests[&id] else {
             return false;
         };
         let Some(question) = questions.iter().find(|question| question.request == *request) else {
             return false;
         };
-        let is_valid = decode::<Vec<Response>>(body).is_ok_and(|responses| {
-            self.evidence.add_body(PeerIndex(endpoint.peer), *tip, &question.responses[0], &responses)
-        });
+        let is_valid = decode::<Vec<Response>>(body)
+            .is_ok_and(|responses| self.evidence.add_body(*peer, *tip, &question.responses[0], &responses));
         self.record_answer(id, |other| is_valid && other == request);
         is_valid
     }
@@ -628,13 +649,33 @@ impl Verifier {
     /// Adds the unauthenticated `body`, and returns true, if it is an update of at most `header_limit`
     /// headers for the tip of the round `id`. That answers the round's questions for the proof and the ancestry.
     pub fn add_update(&mut self, id: RequestId, body: &[u8], header_limit: u16) -> bool {
-        let RequestState { endpoint, tip: Some(tip), .. } = self.requests[&id] else { return false };
-        let is_valid = decode(body).is_ok_and(|update: Update| {
-            update.segment.header_count <= header_limit.into()
-                && self.evidence.add_update(PeerIndex(endpoint.peer), tip, update)
-        });
+        let RequestState { peer, tip: Some(tip), .. } = self.requests[&id] else { return false };
+        let is_valid = self.add_update_body(peer, tip, body, header_limit);
         self.record_answer(id, |request| is_valid && !matches!(request, Request::Opening(_)));
         is_valid
+    }
+
+    /// Like [`Self::add_update`], for a `body` that `endpoint` has sent before `tip` was claimed.
+    pub fn add_prefetched_update(
+        &mut self,
+        endpoint: Endpoint,
+        tip: TipIndex,
+        body: &[u8],
+        header_limit: u16,
+    ) -> bool {
+        self.add_update_body(self.evidence.find_drawn_peer(endpoint), tip, body, header_limit)
+    }
+
+    fn add_update_body(
+        &mut self,
+        peer: Option<PeerIndex>,
+        tip: TipIndex,
+        body: &[u8],
+        header_limit: u16,
+    ) -> bool {
+        decode(body).is_ok_and(|update: Update| {
+            update.segment.header_count <= header_limit.into() && self.evidence.add_update(peer, tip, update)
+        })
     }
 
     /// Returns the earliest link time at which [`Self::expire_requests`] has work, if nothing else happens.
@@ -649,7 +690,9 @@ impl Verifier {
             .extend(self.timeouts.expire_requests().into_iter().map(|id| (now + READ_DELAY, id)));
         let read_time = self.timeouts.get_read_time();
         for (_, id) in self.expired_requests.extract_if(.., |(time, _)| *time <= read_time) {
-            let Some(request) = self.requests.get(&id).filter(|_| self.timeouts.is_open(id)) else {
+            let Some(request) =
+                self.requests.get(&id).filter(|request| request.peer.is_some() && self.timeouts.is_open(id))
+            else {
                 continue;
             };
             let (peer, replica) = (&mut self.evidence.peers[request.endpoint.peer], request.endpoint.replica);

@@ -177,6 +177,7 @@ impl RequestTable {
         let (tip, is_catching_up) = (status.is_ready.then_some(status.tip), !status.is_ready);
         machine.greeting = Some(Greeting { list_version: status.list_version, tip, is_catching_up });
         machine.is_busy = status.is_busy;
+        self.status_count += 1;
         if !is_admitted && status.ticket.wait_ms > 0 {
             self.record_ticket(timeouts, endpoint, status.ticket);
         } else if !is_admitted && status.ticket.cookie != Cookie::default() {
@@ -203,6 +204,7 @@ impl RequestTable {
         machine.queued_at.get_or_insert(now);
         machine.greeting.get_or_insert_default().tip = None;
         (machine.is_busy, machine.is_inherited) = (true, false);
+        self.status_count += 1;
         self.share_cookie(endpoint);
     }
 
@@ -212,7 +214,7 @@ impl RequestTable {
         if let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.has_partial_body()) {
             (entry.flight_count, entry.first_attempt_at, entry.progress_at) = (0, None, None);
             (entry.failed_attempt_count, entry.is_unreachable, entry.is_deferred) = (0, false, true);
-            entry.has_sent_part = false;
+            (entry.has_sent_part, entry.resent_at) = (false, None);
         }
         timeouts.restart_request(id);
     }

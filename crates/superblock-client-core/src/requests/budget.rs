@@ -52,15 +52,11 @@ pub(super) fn count_stream_bytes(messages: &[Vec<u8>], is_new_connection: bool) 
 /// A part of the budget, which no other part can use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Allowance {
-    /// The single requests of syncs, and their repeats after a backoff.
-    SingleRequests,
-    /// The transmissions that a sync needs to time a machine out.
-    FullAttempts,
-    /// Those at a peer with many machines and rounds. Each of its claims must time out at each of its machines, so 8 machines
+    /// The requests of syncs, and the probes of the phone's network.
+    Sync,
+    /// The full attempts at a peer with many machines and rounds. Each of its claims must time out at each of its machines, so 8 machines
     /// with different tips need 64 full attempts.
     ParallelAttempts,
-    /// The repeats of requests that have timed out, and the probes of the phone's network. No result depends on them.
-    OptionalRequests,
     /// Payments, sends and reorgs.
     Queries,
     /// One poll of a follower.
@@ -75,12 +71,10 @@ impl Allowance {
     /// `docs/architecture.md` states these limits and their sums.
     pub(super) fn get_limit(self, item_count: usize, has_new_list: bool) -> Traffic {
         let (packet_count, connect_count) = match self {
-            Self::SingleRequests => (512, 128),
             // The retired peers of the earlier list may have used all of the usual limit.
-            Self::FullAttempts if has_new_list => (1280, 896),
-            Self::FullAttempts => (1024, 768),
+            Self::Sync if has_new_list => (1888, 1088),
+            Self::Sync => (1632, 960),
             Self::ParallelAttempts => (14_336, 10_240),
-            Self::OptionalRequests => (96, 64),
             Self::Queries => (PACKETS_PER_ITEM.saturating_mul(item_count).saturating_add(768), 256),
             Self::Poll => (32, 32),
             Self::PeerList => (256, 256),

@@ -61,15 +61,18 @@ impl RequestTable {
         let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
         let (endpoint, run_time, round_trip_count) =
             (entry.endpoint, timeouts.clock().run_time(), self.round_trip_count + 1);
+        let is_repair = entry.progress_at.is_some();
         let is_full = entry.progress_at.take().is_some() || entry.flight_count < FULL_FLIGHT_COUNT;
         (entry.flight_count, entry.flight_at) = (entry.flight_count + 1, timeouts.clock().now());
-        entry.first_sent_at.get_or_insert(entry.flight_at);
+        entry.record_transmission(entry.flight_at);
         let cookie = self.machines.get(&endpoint).and_then(|machine| machine.get_cookie());
+        let cookie = cookie.or(entry.is_complaint().then(Cookie::default));
         entry.has_sent_part |= cookie.is_some();
         let mut send_datagram = |subject, build_request: &dyn Fn(Tag) -> DatagramRequest| {
             let tag = Tag { session: self.session, request: self.generator.random() };
             let lost = self.sent_datagrams.iter_mut().find(|sent| {
                 sent.endpoint == endpoint
+                    && !is_repair
                     && !sent.has_reply
                     && !sent.is_reported
                     && sent.run_time + timeout <= run_time
@@ -124,6 +127,7 @@ impl RequestTable {
                 },
                 Part::Relay(request) => DatagramRequest::Relay { tag, cookie, request },
                 Part::Attest(request) => DatagramRequest::Attest { tag, cookie, request },
+                Part::Complaint(complaint) => DatagramRequest::Complaint { tag, complaint },
                 Part::Query(request) => DatagramRequest::Query { tag, tip, cookie, offset, length, request },
             });
         }
@@ -134,19 +138,6 @@ impl RequestTable {
     /// need that, since their timeouts permit an adoption.
     pub(crate) fn may_be_offline(&self, entry: &Entry) -> bool {
         entry.has_send_error && (self.list_answering_machines().next().is_none() || !entry.is_data_request())
-    }
-
-    /// Sends a flight that asks for all that is missing of `id`, even if the earlier ones have had no reply.
-    pub(crate) fn send_whole_flight(&mut self, protocol: &mut impl Protocol, id: RequestId) {
-        if let Some(entry) = self.entries.get_mut(&id).filter(|entry| entry.uses_datagrams) {
-            entry.progress_at = Some(entry.flight_at);
-            self.send(protocol, id, Carrier::Datagram);
-        }
-    }
-
-    /// Returns the machine of each datagram without any reply.
-    pub(crate) fn list_unanswered_machines(&self) -> impl Iterator<Item = Endpoint> {
-        self.sent_datagrams.iter().filter(|sent| !sent.has_reply).map(|sent| sent.endpoint)
     }
 
     pub(super) fn record_send_error(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint) {
@@ -236,7 +227,10 @@ impl RequestTable {
         }
         let machine = self.machines.entry(endpoint).or_default();
         (machine.answered_at, machine.has_datagram_answer) = (Some(timeouts.clock().now()), true);
-        self.answer_count += u32::from(!sent.has_reply);
+        // A cookie is no progress for a request that needs it.
+        let is_cookie = self.entries.get(&sent.id).is_some_and(Entry::is_data_request)
+            && !matches!(sent.subject, Subject::Part(_));
+        self.answer_count += u32::from(!sent.has_reply && !is_cookie);
         self.round_trip_count = self.round_trip_count.max(sent.round_trip_count);
         Some(())
     }
@@ -273,7 +267,6 @@ impl RequestTable {
             Insertion::Complete => Some(entry.plain.is_some() || protocol.accept_body(id, part, &body.bytes)),
             Insertion::Invalid => Some(false),
         };
-        self.round_chunk_count += usize::from(!matches!(part, Part::Relay(_)));
         entry.progress_at = Some(protocol.timeouts_mut().clock().now());
         let ended = is_valid.and_then(|_| entry.bodies.remove(&part_index));
         if is_valid == Some(false) {

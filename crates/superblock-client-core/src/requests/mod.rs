@@ -16,10 +16,9 @@ mod round_trip;
 mod streams;
 #[cfg(test)]
 mod tests;
-mod untracked;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::LazyLock,
     time::Duration,
 };
@@ -30,7 +29,7 @@ pub use interface::{Action, ConnectionId, Input, StateMachine};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{Candidate, ConnectionFailure, Endpoint, RequestId, Timeouts};
 use superblock_wire::{
-    PublicKey, Request,
+    Complaint, PublicKey, Request,
     datagram::{Nonce, SignedClaim},
     message::ShortHash,
     relay::RelayRequest,
@@ -38,10 +37,9 @@ use superblock_wire::{
 
 pub(crate) use self::{
     admission::{Greeting, Machine},
-    body::{Body, Insertion},
     plain::PlainRequest,
 };
-use self::{datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};
+use self::{body::Body, datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};
 
 /// The content of the requests in a table. It ends a request with [`Timeouts::record_answer`] or
 /// [`Timeouts::cancel_request`].
@@ -82,6 +80,8 @@ pub(crate) enum Part {
     Relay(RelayRequest),
     /// The same for the attestations of monitors.
     Attest(RelayRequest),
+    /// It needs no cookie, and has no reply.
+    Complaint(Box<Complaint>),
 }
 
 /// How a request travels by datagram.
@@ -109,6 +109,8 @@ pub(crate) struct Entry {
     pub(crate) is_deferred: bool,
     /// The time of its first transmission, whether or not that was deferred.
     pub(crate) first_sent_at: Option<Duration>,
+    /// The time of its first transmission since it was last deferred.
+    pub(crate) resent_at: Option<Duration>,
     /// The number of transmissions by datagram, and the time of the last.
     pub(crate) flight_count: u32,
     pub(crate) flight_at: Duration,
@@ -128,8 +130,6 @@ pub(crate) struct Entry {
     pub(crate) remote_failure_count: u32,
     /// Whether a datagram could not be sent.
     pub(crate) has_send_error: bool,
-    /// Whether the budget has denied a repeat after its timeout.
-    has_denied_repeat: bool,
     /// Whether a connection has carried it, or a datagram with a cookie.
     has_sent_part: bool,
     plain: Option<PlainRequest>,
@@ -160,6 +160,15 @@ impl Entry {
     /// Returns whether it can time out.
     pub(crate) fn is_timed(&self) -> bool {
         self.plain.is_none()
+    }
+
+    fn record_transmission(&mut self, now: Duration) {
+        self.first_sent_at.get_or_insert(now);
+        self.resent_at.get_or_insert(now);
+    }
+
+    fn is_complaint(&self) -> bool {
+        self.bodies.values().any(|(part, _)| matches!(part, Part::Complaint(_)))
     }
 
     fn is_hello(&self) -> bool {
@@ -199,16 +208,10 @@ pub(crate) struct RequestTable {
     idle_connections: Vec<ConnectionId>,
     /// By peer, the reads of its failed connections that their bytes do not account for.
     wasted_read_counts: BTreeMap<usize, u32>,
-    /// The machines that have answered a new connection without the delay of a lost packet.
-    prompt_machines: BTreeSet<Endpoint>,
-    /// The other new connections that have been answered.
-    slow_handshake_count: usize,
-    /// For each machine that has answered a new connection, whether the last such connect had lost a packet.
-    connect_losses: BTreeMap<Endpoint, bool>,
     /// Whether the client itself has failed to send a request.
     has_local_failure: bool,
-    /// The new chunks of all answers but those of relays.
-    round_chunk_count: usize,
+    /// The hello replies and the tickets so far.
+    status_count: usize,
     connection_count: u32,
     session: u32,
     /// Draws the tags.
@@ -241,13 +244,10 @@ impl RequestTable {
             has_timed_request: false,
             answer_count: 0,
             has_fallback_answer: false,
-            prompt_machines: BTreeSet::new(),
-            slow_handshake_count: 0,
             idle_connections: Vec::new(),
             wasted_read_counts: BTreeMap::new(),
-            connect_losses: BTreeMap::new(),
             has_local_failure: false,
-            round_chunk_count: 0,
+            status_count: 0,
             connection_count: 0,
             session: generator.random(),
             generator,
@@ -262,7 +262,7 @@ impl RequestTable {
         table
     }
 
-    /// Returns whether the budget has denied a request that had not timed out. The state machine must then end before
+    /// Returns whether the budget has denied a transmission. The state machine must then end before
     /// it expires another request, because that request's timer may still run.
     pub(crate) fn is_over_budget(&self) -> bool {
         self.is_over_budget
@@ -285,14 +285,6 @@ impl RequestTable {
         self.round_trip.get_spread_allowance()
     }
 
-    /// Returns the machines that have answered by datagram.
-    pub(crate) fn list_datagram_sources(&self) -> impl Iterator<Item = Endpoint> + Clone {
-        self.machines
-            .iter()
-            .filter(|(_, machine)| machine.get_cookie().is_some())
-            .map(|(endpoint, _)| *endpoint)
-    }
-
     pub(crate) fn has_datagram_answer(&self) -> bool {
         self.machines.values().any(|machine| machine.has_datagram_answer)
     }
@@ -308,6 +300,10 @@ impl RequestTable {
         !entry.uses_datagrams
             || entry.has_datagram_failure
             || (has_message && (self.is_udp_blocked() || self.has_idle_connection(entry.endpoint)))
+    }
+
+    pub(crate) fn has_fallback_answer(&self) -> bool {
+        self.has_fallback_answer
     }
 
     pub(crate) fn machines(&self) -> &BTreeMap<Endpoint, Machine> {
@@ -327,37 +323,16 @@ impl RequestTable {
         &self.budget
     }
 
-    /// Returns whether the last claim datagram of `endpoint` had an overload mark.
-    pub(crate) fn get_overload_mark(&self, endpoint: Endpoint) -> Option<bool> {
-        Some(self.get_machine(endpoint))
-            .filter(|machine| machine.has_datagram_answer)
-            .map(|machine| machine.is_busy)
-    }
-
-    /// Returns whether `endpoint` has answered without an overload mark, or promptly on a new connection.
-    pub(crate) fn has_spare_capacity(&self, endpoint: Endpoint) -> bool {
-        self.get_overload_mark(endpoint) == Some(false) || self.prompt_machines.contains(&endpoint)
-    }
-
-    pub(crate) fn has_prompt_handshake(&self) -> bool {
-        !self.prompt_machines.is_empty()
-    }
-
-    pub(crate) fn slow_handshake_count(&self) -> usize {
-        self.slow_handshake_count
-    }
-
-    /// Returns whether the connects to most of the machines that have answered over Noise had lost a packet.
-    pub(crate) fn has_connect_losses(&self) -> bool {
-        2 * self.connect_losses.values().filter(|has_loss| **has_loss).count() > self.connect_losses.len()
-    }
-
     pub(crate) fn has_local_failure(&self) -> bool {
         self.has_local_failure
     }
 
-    pub(crate) fn round_chunk_count(&self) -> usize {
-        self.round_chunk_count
+    pub(crate) fn status_count(&self) -> usize {
+        self.status_count
+    }
+
+    pub(crate) fn count_nodes(&self) -> usize {
+        self.keys.len()
     }
 
     pub(crate) fn has_cookie(&self, endpoint: Endpoint) -> bool {
@@ -370,10 +345,6 @@ impl RequestTable {
             .iter()
             .filter(|(_, machine)| machine.answered_at.is_some())
             .map(|(endpoint, _)| *endpoint)
-    }
-
-    pub(crate) fn get_answer_time(&self, endpoint: Endpoint) -> Option<Duration> {
-        self.get_machine(endpoint).answered_at
     }
 
     pub(crate) fn has_idle_connection(&self, endpoint: Endpoint) -> bool {
@@ -412,6 +383,7 @@ impl RequestTable {
             needs_admission: false,
             is_deferred: false,
             first_sent_at: None,
+            resent_at: None,
             flight_count: 0,
             flight_at: now,
             progress_at: None,
@@ -422,7 +394,6 @@ impl RequestTable {
             is_unreachable: false,
             remote_failure_count: 0,
             has_send_error: false,
-            has_denied_repeat: false,
             has_sent_part: false,
             plain: None,
             nonce,
@@ -438,7 +409,7 @@ impl RequestTable {
         self.send_with_allowance(protocol, id, carrier, self.allowance);
     }
 
-    /// Like [`Self::send`], but deducts the traffic from `allowance` until `id` has timed out.
+    /// Like [`Self::send`], but deducts the traffic from `allowance`.
     pub(crate) fn send_with_allowance(
         &mut self,
         protocol: &mut impl Protocol,
@@ -446,14 +417,12 @@ impl RequestTable {
         carrier: Carrier,
         allowance: Allowance,
     ) {
-        let has_expired = protocol.timeouts_mut().has_expired(id);
-        let allowance = if has_expired { Allowance::OptionalRequests } else { allowance };
         match (self.entries.get(&id), carrier) {
             (Some(entry), _)
                 if !entry.can_repeat() || self.get_due_time(protocol.timeouts_mut(), id).is_some() => {}
             (Some(entry), Carrier::Datagram) if entry.uses_datagrams || self.may_be_offline(entry) => {
                 let traffic = Traffic::from_datagrams(self.count_flight_datagrams(entry));
-                if self.deduct_traffic(id, allowance, traffic) {
+                if self.deduct_traffic(allowance, traffic) {
                     self.send_flight(protocol.timeouts_mut(), id);
                     protocol.timeouts_mut().record_datagram(id);
                 }
@@ -465,20 +434,10 @@ impl RequestTable {
         }
     }
 
-    /// Returns whether `id` may send `traffic`.
-    fn deduct_traffic(&mut self, id: RequestId, allowance: Allowance, traffic: Traffic) -> bool {
-        let is_permitted = self.budget.deduct_traffic(allowance, traffic);
-        if allowance == Allowance::OptionalRequests {
-            self.entries.entry(id).and_modify(|entry| entry.has_denied_repeat |= !is_permitted);
-        } else {
-            self.is_over_budget |= !is_permitted;
-        }
-        is_permitted
-    }
-
-    /// Returns whether `id` has timed out and is no longer repeated. It can still be answered.
-    pub(crate) fn has_stopped_repeats(&self, timeouts: &Timeouts, id: RequestId) -> bool {
-        self.entries.get(&id).is_some_and(|entry| entry.has_denied_repeat) && timeouts.has_expired(id)
+    /// Returns whether `traffic` may be sent.
+    fn deduct_traffic(&mut self, allowance: Allowance, traffic: Traffic) -> bool {
+        self.is_over_budget |= !self.budget.deduct_traffic(allowance, traffic);
+        !self.is_over_budget
     }
 
     /// Ends `id` without an answer.

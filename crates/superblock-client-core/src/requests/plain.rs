@@ -26,6 +26,7 @@ impl PlainRequest {
     pub(super) fn encode_message(&self, hello: StreamHello) -> Option<Vec<u8>> {
         match self {
             Self::Hello { .. } => Some(encode(&hello.to_request())),
+            Self::Data { message: Some(message @ Request::Complaint(_)), .. } => Some(encode(message)),
             Self::Data { message, .. } => Some(encode_batch(None, &mut vec![encode(message.as_ref()?)])),
         }
     }
@@ -50,7 +51,10 @@ impl RequestTable {
         let limit = TimeLimit { window: Duration::MAX, attempt_duration: Duration::MAX };
         let id = timeouts.open_request(endpoint, limit, form.is_some());
         let entry = self.insert_entry(timeouts, id, endpoint, form);
-        entry.needs_admission = matches!(request, PlainRequest::Data { .. });
+        entry.needs_admission = !matches!(
+            request,
+            PlainRequest::Hello { .. } | PlainRequest::Data { message: Some(Request::Complaint(_)), .. }
+        );
         entry.plain = Some(request);
         id
     }

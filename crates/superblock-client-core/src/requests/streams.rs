@@ -18,12 +18,6 @@ const MINIMUM_READ_LENGTH: u32 = 64;
 /// The failed connections of all machines of a peer use up its allowance, down to this.
 const MINIMUM_READ_COUNT_ALLOWANCE: u32 = 4;
 
-/// A handshake that takes more than two round trips and this time has waited in a queue, or has lost a packet.
-const PROMPT_HANDSHAKE_DELAY: Duration = Duration::from_millis(150);
-
-/// A connect that takes this much longer than its handshake has lost a packet: its second socket starts after 300 ms.
-const LOST_CONNECT_DELAY: Duration = Duration::from_millis(280);
-
 /// The connection of one request.
 #[derive(Debug)]
 pub(super) struct Connection {
@@ -35,8 +29,6 @@ pub(super) struct Connection {
     awaits_hello: bool,
     /// The run time of its connect, until its first message.
     opened_at: Option<Duration>,
-    /// The run time at which its connect completed.
-    connected_at: Option<Duration>,
     /// The number of round trips that its next message completes.
     round_trip_count: usize,
     /// The bytes since its last message, and their reads.
@@ -76,7 +68,7 @@ impl RequestTable {
         let with_hello =
             (is_new_connection && entry.needs_admission).then(|| insert_stream_hello(first, hello));
         let awaits_hello = with_hello.flatten().map(|message| *first = message).is_some() || entry.is_hello();
-        if !self.deduct_traffic(id, allowance, Traffic::from_messages(&messages, is_new_connection)) {
+        if !self.deduct_traffic(allowance, Traffic::from_messages(&messages, is_new_connection)) {
             return;
         }
         let uplink = protocol.timeouts_mut().clock_mut().uplink_mut();
@@ -95,7 +87,7 @@ impl RequestTable {
         });
         let now = protocol.timeouts_mut().clock().now();
         entry.first_attempt_at.get_or_insert(now);
-        entry.first_sent_at.get_or_insert(now);
+        entry.record_transmission(now);
         entry.has_sent_part = true;
         self.actions.extend(messages.into_iter().map(|request| Action::Send { connection, request }));
         entry.connection = Some(Connection {
@@ -104,7 +96,6 @@ impl RequestTable {
             active_at: now,
             awaits_hello,
             opened_at: idle.is_none().then(|| protocol.timeouts_mut().clock().run_time()),
-            connected_at: None,
             round_trip_count: self.round_trip_count + 1 + usize::from(idle.is_none()),
             unconfirmed_byte_count: 0,
             unconfirmed_read_count: 0,
@@ -163,8 +154,7 @@ impl RequestTable {
 
     pub(super) fn record_connect(&mut self, timeouts: &mut Timeouts, connection: ConnectionId) {
         if let Some((id, connection)) = self.find_connection(connection) {
-            (connection.is_connected, connection.connected_at) = (true, Some(timeouts.clock().run_time()));
-            connection.active_at = timeouts.clock().now();
+            (connection.is_connected, connection.active_at) = (true, timeouts.clock().now());
             timeouts.record_connect(id);
         }
     }
@@ -203,27 +193,18 @@ impl RequestTable {
         (state.unconfirmed_byte_count, state.unconfirmed_read_count) = (0, 0);
         state.active_at = protocol.timeouts_mut().clock().now();
         let awaits_hello = std::mem::take(&mut state.awaits_hello);
-        let (opened_at, connected_at, round_trip_count) =
-            (state.opened_at.take(), state.connected_at, state.round_trip_count);
+        let (opened_at, round_trip_count) = (state.opened_at.take(), state.round_trip_count);
         self.round_trip_count = self.round_trip_count.max(round_trip_count);
         if let Some(opened_at) = opened_at {
             let timeouts = protocol.timeouts_mut();
-            let has_loss = connected_at.is_some_and(|time| {
-                time - opened_at >= timeouts.clock().run_time() - time + LOST_CONNECT_DELAY
-            });
-            self.connect_losses.insert(connection.endpoint, has_loss);
             self.record_round_trip(timeouts, (timeouts.clock().run_time() - opened_at) / 2);
-            if timeouts.clock().run_time() - opened_at
-                <= 2 * timeouts.round_trip().unwrap_or_default() + PROMPT_HANDSHAKE_DELAY
-            {
-                self.prompt_machines.insert(connection.endpoint);
-            } else {
-                self.slow_handshake_count += 1;
-            }
         }
         let (endpoint, entry, timeouts) = (connection.endpoint, &self.entries[&id], protocol.timeouts_mut());
         let (is_hello, is_plain) = (entry.is_hello(), entry.plain.is_some());
-        self.has_fallback_answer |= entry.uses_datagrams || entry.has_datagram_failure;
+        let is_fallback = entry.uses_datagrams || entry.has_send_error;
+        self.has_fallback_answer |= is_fallback;
+        // That refunds the tokens for the second carrier.
+        self.answer_count += u32::from(is_fallback && opened_at.is_some());
         self.machines.entry(endpoint).or_default().answered_at = Some(timeouts.clock().now());
         match awaits_hello.then(|| decode(message).ok()).flatten() {
             Some(Response::Wait(status)) => {

@@ -5,7 +5,7 @@
 //! 1. **Send when due.** A request leaves at once, or when its machine's ticket is due. So does the request for the rest of a partial answer.
 //! 2. **Hedge.** Once all requests of a need are late, it goes to its next candidates.
 //! 3. **Repeat.** Without candidates, the request with the fewest losses is repeated after a jittered, doubling timeout.
-//! 4. **Add a carrier** after three losses of a need, and after every third further one.
+//! 4. **Add a carrier** with every third hedge or repeat that follows no answer. Where UDP has not been shown to work, the first has it too.
 //! 5. **Take each hedge and repeat from the call's [`Bucket`].** Answers refill it, and time does slowly. So a call that is not
 //!    answered sends about as much as one that is, and cannot sustain an overload.
 //!
@@ -41,6 +41,8 @@ const TOKENS_PER_ANSWER: u32 = 2;
 pub(crate) enum Priority {
     /// Each request gets a full attempt, so it can time out. Hedges take no token.
     Timed,
+    /// The same for a machine that has been slow before. The connection comes first, so that the timer starts early.
+    Overdue,
     /// The first transmission takes no token.
     Normal,
     /// It stands in for a request that has failed, so every transmission takes a token.
@@ -66,6 +68,14 @@ pub(crate) trait Requester {
     type Protocol: Protocol;
 
     fn split_mut(&mut self) -> (&mut RequestTable, &mut Self::Protocol);
+}
+
+impl<P: Protocol> Requester for (&mut RequestTable, &mut P) {
+    type Protocol = P;
+
+    fn split_mut(&mut self) -> (&mut RequestTable, &mut P) {
+        (self.0, self.1)
+    }
 }
 
 /// What the client assumes about its link before any answer.
@@ -96,6 +106,9 @@ pub(crate) struct Scheduler {
     schedules: BTreeMap<RequestId, Schedule>,
     /// The answers of the table that have added tokens.
     answer_count: u32,
+    /// The hedges and repeats since the last answer or added carrier, and whether one has been added since the last answer.
+    repeat_count: u32,
+    has_added_carrier: bool,
     abandoned_connect_count: u32,
     wake_time: Duration,
     /// Draws the jitter.
@@ -115,6 +128,8 @@ impl Scheduler {
             profile,
             schedules: BTreeMap::new(),
             answer_count: 0,
+            repeat_count: 0,
+            has_added_carrier: false,
             abandoned_connect_count: 0,
             wake_time: Duration::MAX,
             generator: StdRng::from_seed(seed),
@@ -147,7 +162,7 @@ impl Scheduler {
             let id = open_request(requester, endpoint);
             let (table, protocol) = requester.split_mut();
             match need.priority {
-                Priority::Timed => self.continue_request(table, protocol, &need, id),
+                Priority::Timed | Priority::Overdue => self.continue_request(table, protocol, &need, id),
                 _ => self.send_request(table, protocol, &need, id),
             }
             self.wake_at(self.find_late_time(table, protocol.timeouts_mut(), id, need.service_time));
@@ -188,8 +203,7 @@ impl Scheduler {
         is_due
     }
 
-    /// Returns the time from which the open request `id` is late: never while it is unsent or has a short wait, and at once
-    /// after a failure or a long wait.
+    /// Returns [`RequestTable::find_late_time`], but no earlier than the profile's minimum allows.
     pub(crate) fn find_late_time(
         &self,
         table: &RequestTable,
@@ -197,23 +211,9 @@ impl Scheduler {
         id: RequestId,
         service_time: Duration,
     ) -> Duration {
-        let entry = &table.entries()[&id];
-        if let Some(due_time) = table.get_due_time(timeouts, id) {
-            let queued_at = table.get_machine(entry.endpoint).queued_at.unwrap_or(due_time);
-            return if due_time - queued_at > SHORT_WAIT { Duration::ZERO } else { Duration::MAX };
-        } else if entry.has_failed() {
-            return Duration::ZERO;
-        }
-        let is_queued = entry.needs_admission && table.get_machine(entry.endpoint).is_busy;
-        let service_time = service_time + if is_queued { BUSY_DELAY } else { Duration::ZERO };
-        let timeout = table.get_retransmission_timeout().max(self.profile.minimum_timeout);
-        let stream_time = entry.get_stream_activity().map(|(time, is_connected)| match is_connected {
-            true => time + timeout + service_time,
-            false => time + timeout,
-        });
-        let datagram_time =
-            (entry.flight_count > 0).then(|| table.compute_loss_time(timeouts, id) + service_time);
-        stream_time.max(datagram_time).unwrap_or(Duration::MAX)
+        let time = table.find_late_time(timeouts, id, service_time);
+        let extension = self.profile.minimum_timeout.saturating_sub(table.get_retransmission_timeout());
+        if time.is_zero() { time } else { time.saturating_add(extension) }
     }
 
     /// Rule 1, and the full attempt.
@@ -231,7 +231,7 @@ impl Scheduler {
         }
         // The timer of a request with three flights and a connection runs, so its datagrams must not be held back.
         schedule.is_full_attempt = !timeouts.has_expired(id)
-            && (need.priority == Priority::Timed
+            && (matches!(need.priority, Priority::Timed | Priority::Overdue)
                 || (schedule.is_full_attempt && entry.is_sent())
                 || (entry.flight_count >= ATTEMPT_DATAGRAM_COUNT
                     && entry.has_connection()
@@ -240,6 +240,9 @@ impl Scheduler {
             self.wake_at(timeouts.clock().now() + (due_time - timeouts.clock().elapsed()));
         } else if schedule.is_full_attempt {
             schedule.connect_deadline = None;
+            if need.priority == Priority::Overdue && entry.first_attempt_at.is_none() {
+                table.send_with_allowance(protocol, id, Carrier::Stream, table.select_attempt_allowance(id));
+            }
             self.send_full_attempt(table, protocol, id);
         } else if !entry.is_sent() {
             if entry.is_deferred || self.is_free(need) || self.take_token(table, timeouts, 0) {
@@ -316,9 +319,15 @@ impl Scheduler {
         } else {
             (Carrier::Datagram, Carrier::Stream)
         };
-        if entry.uses_datagrams && (entry.has_connection() && uses_stream || self.adds_carrier(table, need)) {
+        // A connect that is refused or reset repeats no SYN, and is replaced for free.
+        let is_replacement =
+            need.requests.last().is_some_and(|id| table.entries()[id].failed_attempt_count > 0);
+        if entry.uses_datagrams
+            && (is_replacement || (uses_stream && entry.has_connection()) || self.adds_carrier(table, need))
+        {
             if other == Carrier::Stream && !entry.has_connection() {
-                table.budget().bucket.remove_tokens(get_client_time(table, timeouts), CARRIER_TOKEN_COUNT);
+                let token_count = if is_replacement { 0 } else { CARRIER_TOKEN_COUNT };
+                table.budget().bucket.remove_tokens(get_client_time(table, timeouts), token_count);
                 let timeout = CONNECT_TIMEOUT * (1 << (self.abandoned_connect_count / 2).min(3));
                 self.schedules.entry(id).or_default().connect_deadline = Some(now + timeout);
             }
@@ -334,14 +343,21 @@ impl Scheduler {
             (schedule.send_count + 1, now + timeout.mul_f64(jitter));
     }
 
-    /// Rule 4. A connect that is refused costs no node anything, and is replaced.
-    fn adds_carrier(&self, table: &RequestTable, need: &Need<'_>) -> bool {
-        let is_udp_proven = self.profile.has_used_datagrams || table.has_datagram_answer();
-        let first_count = if is_udp_proven { CARRIER_LOSS_COUNT } else { 1 };
-        self.count_losses(need).checked_sub(first_count).is_some_and(|count| {
-            count.is_multiple_of(CARRIER_LOSS_COUNT)
-                || need.requests.last().is_some_and(|id| table.entries()[id].is_unreachable)
-        })
+    /// Rule 4.
+    fn adds_carrier(&mut self, table: &RequestTable, need: &Need<'_>) -> bool {
+        let loss_count = self.count_losses(need);
+        let is_udp_proven =
+            (self.profile.has_used_datagrams || table.has_datagram_answer()) && !table.has_fallback_answer();
+        self.repeat_count += u32::from(loss_count > 0);
+        let is_due = match (is_udp_proven, self.has_added_carrier) {
+            (false, false) => loss_count > 0,
+            (false, true) => loss_count > 0 && self.repeat_count >= CARRIER_LOSS_COUNT,
+            (true, _) => loss_count > 1 && self.repeat_count >= CARRIER_LOSS_COUNT,
+        };
+        if is_due {
+            (self.repeat_count, self.has_added_carrier) = (0, true);
+        }
+        is_due
     }
 
     fn count_losses(&self, need: &Need<'_>) -> u32 {
@@ -351,7 +367,7 @@ impl Scheduler {
     /// Returns whether the next first transmission for `need` takes no token.
     fn is_free(&self, need: &Need<'_>) -> bool {
         match need.priority {
-            Priority::Timed | Priority::Once => true,
+            Priority::Timed | Priority::Overdue | Priority::Once => true,
             Priority::Normal => self.count_losses(need) == 0,
             Priority::Fallback => false,
         }
@@ -374,6 +390,7 @@ impl Scheduler {
             table.answer_count() - std::mem::replace(&mut self.answer_count, table.answer_count());
         if new_count > 0 {
             table.budget().bucket.add_tokens(TOKENS_PER_ANSWER * new_count);
+            (self.repeat_count, self.has_added_carrier) = (0, false);
         }
     }
 }

@@ -12,7 +12,7 @@ pub struct CandidateList {
     pub monitors: Vec<Candidate>,
     /// In any order.
     pub entries: Vec<Candidate>,
-    /// The list's version, if the caller can fetch a newer one. A sync whose monitors name one then
+    /// The list's version, if the caller can fetch a newer one. A sync whose monitors or entry name one then
     /// [ends before its draw](super::SyncMachine::list_newer_sources).
     pub version: Option<u64>,
 }

@@ -5,34 +5,22 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `monitors` | the attestations before the draw and after it, and complaints |
 //! | `plan` | what to ask next: screens, the fork search, audits, further peers |
-//! | `claims`, `rounds` | which machines get those requests |
-//! | `retry` | when each request is sent, and by which carrier |
-//! | `congestion` | whether the nodes report an overload |
-//! | `state`, `machines` | the open requests, and how each machine has answered |
+//! | `dispatch` | which machines get those requests |
+//! | `crate::entries` | which machine admits the call |
+//! | `crate::scheduler` | when each request is sent, and by which carrier |
 
 mod candidates;
-mod claims;
-mod congestion;
-mod first_answer;
-mod machines;
-mod monitors;
+mod dispatch;
 mod options;
 mod plan;
-#[cfg(feature = "random-policy")]
-mod random_policy;
-mod report;
-mod retry;
-mod rounds;
-mod state;
 
 use std::time::Duration;
 
 pub use candidates::CandidateList;
+pub use dispatch::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
 pub use options::{SyncOptions, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-pub use report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
 use superblock_chain::{Consensus, Hash};
 pub use superblock_verifier::{
     CLOCK_POLL_INTERVAL, Candidate, ConnectionFailure, Endpoint, HEADER_BUDGET, MAXIMUM_ASKED_PEERS,
@@ -43,10 +31,8 @@ use superblock_verifier::{Evidence, PeerIndex, StandingClaim, Verifier};
 use superblock_wire::{Response, datagram::Nonce};
 
 use self::{
-    monitors::{MonitorClient, Preparation},
-    plan::{Plan, build_plan},
-    retry::RetryPolicy,
-    state::SyncState,
+    dispatch::{Dispatcher, Preparation, SyncState},
+    plan::Plan,
 };
 use crate::requests::TrafficBudget;
 pub use crate::{
@@ -66,24 +52,30 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(125);
 /// That machine may be overloaded.
 const OVERLOAD_DEADLINE: Duration = Duration::from_secs(13);
 
+/// The runtime's timers stop while a phone is suspended, so even a sync that waits for a ticket reads the clock at this interval.
+const LONGEST_SLEEP: Duration = Duration::from_secs(4);
+
 /// One sync.
 #[derive(Debug)]
 pub struct SyncMachine {
     state: SyncState,
     plan: Plan,
-    retry_policy: RetryPolicy,
-    /// `None` for a list without monitors.
-    monitor_client: Option<Box<MonitorClient>>,
+    dispatcher: Dispatcher,
+    is_draw_pending: bool,
     newer_sources: Vec<(Endpoint, u64)>,
     /// The link time at which something is due.
     wake_time: Duration,
-    /// The run time at which the monitor client has something due.
-    monitor_wake_time: Duration,
+    /// While the sync only waits for a ticket, the driver's time of its next step. The link's clock stands still until then, so
+    /// that a wait counts for no time limit of the rule or the plan.
+    sleep_end: Option<Duration>,
+    /// The time that it has waited for tickets, up to the driver's time of a last step in which it still did.
+    queued_duration: Duration,
+    queued_at: Option<Duration>,
     /// The run time of the last step, and whether an input since then needs a new plan.
     advanced_at: Duration,
     has_batched_news: bool,
     #[cfg(feature = "random-policy")]
-    random_policy: Option<random_policy::RandomPolicy>,
+    random_policy: Option<dispatch::RandomPolicy>,
     /// The timeouts since a suspension was noticed. Until the last, the queued claims are read for the next sync.
     drain_timeout_count: Option<u8>,
     is_finished: bool,
@@ -131,6 +123,31 @@ impl SyncMachine {
         machine
     }
 
+    /// Like [`Self::new`], but requests are added, omitted, delayed, repeated and cancelled at random, and the
+    /// lightest tip that the verifier permits is adopted at once. The draw and the marks also have random times.
+    #[cfg(feature = "random-policy")]
+    pub fn new_with_random_policy(
+        consensus: Consensus,
+        options: SyncOptions,
+        candidates: impl Into<CandidateList>,
+        stored: Option<StoredChain>,
+        unix_time: u64,
+        seed: [u8; 32],
+    ) -> Self {
+        let mut machine = Self::create_idle(
+            consensus,
+            options,
+            &candidates.into(),
+            stored,
+            unix_time,
+            seed,
+            Default::default(),
+        );
+        machine.random_policy = Some(dispatch::RandomPolicy::new(&mut machine.state));
+        machine.advance(true);
+        machine
+    }
+
     fn create_idle(
         consensus: Consensus,
         options: SyncOptions,
@@ -148,15 +165,17 @@ impl SyncMachine {
         if options.defers_datagrams {
             verifier.defer_datagrams();
         }
-        let mut state = SyncState::new(verifier, options, unix_time, generator, budget);
+        let mut state = SyncState::new(verifier, options, candidates, unix_time, generator, budget);
         Self {
-            monitor_client: MonitorClient::new(candidates, &mut state).map(Box::new),
+            dispatcher: Dispatcher::new(candidates, &mut state),
+            is_draw_pending: true,
             newer_sources: Vec::new(),
             state,
             plan: Plan::default(),
-            retry_policy: RetryPolicy::default(),
             wake_time: Duration::ZERO,
-            monitor_wake_time: Duration::MAX,
+            sleep_end: None,
+            queued_duration: Duration::ZERO,
+            queued_at: None,
             advanced_at: Duration::ZERO,
             has_batched_news: false,
             #[cfg(feature = "random-policy")]
@@ -198,7 +217,7 @@ impl SyncMachine {
             Input::Datagram(_) | Input::ReplicaCount { .. } | Input::Lookup { is_pending: false, .. }
         );
         if is_relevant && input.get_peer().is_none_or(|peer| peer < self.evidence().peers().len()) {
-            self.route_input(self.state.clock().elapsed(), input.clone());
+            self.state.handle_input(self.state.clock().elapsed(), input.clone());
         }
     }
 
@@ -226,10 +245,8 @@ impl SyncMachine {
     /// time since its creation. The driver's times start again at zero.
     pub fn resume(&mut self, elapsed: Duration) {
         self.state.verifier.timeouts_mut().clock_mut().skip_to(elapsed);
-        self.state.table.remove_idle_connections();
-        while self.poll_action().is_some() {}
-        (self.is_finished, self.resumed_at, self.retry_policy) =
-            (false, self.state.clock().elapsed(), RetryPolicy::default());
+        self.state.remove_connections();
+        (self.is_finished, self.resumed_at) = (false, self.state.clock().elapsed());
         self.advance(true);
     }
 
@@ -251,7 +268,7 @@ impl SyncMachine {
         })
     }
 
-    /// Returns the machines to ask for a list, each with the version that a majority of the monitors has, if the sync has ended
+    /// Returns the machines to ask for a list, each with the version that a majority of the monitors has, or without monitors the entry, if the sync has ended
     /// before its draw for that.
     pub fn list_newer_sources(&self) -> &[(Endpoint, u64)] {
         &self.newer_sources
@@ -259,7 +276,8 @@ impl SyncMachine {
 
     /// Returns the remaining time until its admission, while the sync waits for that.
     pub fn get_expected_wait(&self) -> Option<Duration> {
-        None
+        let (due_time, _) = self.dispatcher.find_queue_end(&self.state)?;
+        Some(due_time.saturating_sub(self.state.clock().elapsed()))
     }
 
     /// Returns the number of peers that the sync has drawn so far.
@@ -275,124 +293,63 @@ impl SyncMachine {
 
     /// Sends what is due, or ends the sync. Unless `has_news`, the last plan still holds.
     fn advance(&mut self, has_news: bool) {
-        let is_first_plan = self.is_draw_pending();
-        if is_first_plan && !self.prepare_draw() {
-            return;
-        }
-        self.check_link();
-        self.state.verifier.expire_requests();
-        self.state.minority_cache = Default::default();
-        let was_congested = self.state.is_congested;
-        self.state.update_machines();
-        match self.run_policy(has_news || is_first_plan || self.state.is_congested != was_congested) {
-            Some(result) => self.finish(result),
-            None if self.state.clock().elapsed() >= self.state.options.deadline
-                || self.state.table.is_over_budget() =>
-            {
-                let reason = self.plan.explain_deadline(&self.state);
-                self.finish(Err(self.retry_policy.remove_unproven_stalls(&self.state, &self.plan, reason)))
-            }
-            None => {
-                if let Some(client) = &mut self.monitor_client {
-                    let due_time = client.send_requests(&mut self.state, &self.plan);
-                    self.monitor_wake_time = due_time;
-                }
-                self.set_timer(self.wake_time);
+        let result = self.run_step(has_news);
+        self.wake_time = self.dispatcher.finish_step(&mut self.state);
+        let (queue_end, now) = (self.dispatcher.find_queue_end(&self.state), self.state.clock().elapsed());
+        self.queued_duration += self.queued_at.map_or(Duration::ZERO, |time| now - time);
+        self.queued_at = queue_end.map(|_| now);
+        let is_over = now >= self.state.options.deadline || self.state.is_over_budget();
+        match (result, queue_end) {
+            (Some(result), _) => self.finish(result),
+            (None, Some((_, is_late))) if is_late || is_over => self.finish(Err(UndecidedReason::Overloaded)),
+            _ if is_over => self.finish(Err(self.state.explain_deadline(&self.plan))),
+            _ => {
+                let idle_end = now.saturating_add(self.wake_time.saturating_sub(self.state.now()));
+                self.sleep_end = queue_end
+                    .filter(|(time, _)| *time <= idle_end && !self.state.has_connection())
+                    .map(|(time, _)| time.min(now + LONGEST_SLEEP));
+                self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time);
             }
         }
     }
 
-    /// Expects the next input at `link_time`, or when a request for attestations or a complaint is due.
-    fn set_timer(&mut self, link_time: Duration) {
-        let clock = self.state.verifier.timeouts_mut().clock_mut();
-        let delay = self.monitor_wake_time.saturating_sub(clock.run_time());
-        clock.set_timer(link_time.min(clock.now().saturating_add(delay)));
-    }
-
-    fn is_draw_pending(&self) -> bool {
-        self.monitor_client.as_ref().is_some_and(|client| client.is_draw_pending)
-    }
-
-    /// Returns whether the draw is due.
-    fn prepare_draw(&mut self) -> bool {
-        let Some(client) = &mut self.monitor_client else { return true };
-        #[cfg(feature = "random-policy")]
-        if self.random_policy.as_mut().is_some_and(random_policy::RandomPolicy::draw_mistake) {
-            client.is_draw_pending = false;
-            return true;
-        }
-        match client.prepare_draw(&mut self.state) {
-            Ok(Preparation::Draw) => return true,
-            Ok(Preparation::NewerList(version, sources)) => {
-                self.newer_sources = sources.into_iter().map(|source| (source, version)).collect();
-                self.finish(Err(UndecidedReason::Deadline));
-            }
-            Err(_) if self.state.clock().elapsed() >= self.state.options.deadline => {
-                self.finish(Err(UndecidedReason::Deadline))
-            }
-            Err(due_time) => {
-                self.monitor_wake_time = due_time;
-                self.set_timer(Duration::MAX);
-            }
-        }
-        false
-    }
-
-    /// Passes `input` to the requests that it concerns. Returns false if it cannot change the plan.
-    fn route_input(&mut self, now: Duration, input: Input<'_>) -> bool {
-        if let Some(client) = &mut self.monitor_client {
-            self.state.verifier.timeouts_mut().clock_mut().advance_to(now);
-            if client.take_input(&mut self.state, &input) {
-                let byte_count = match input {
-                    Input::Datagram(bytes) => bytes.len(),
-                    Input::Bytes { byte_count, .. } => byte_count,
-                    _ => 0,
-                };
-                // Before the draw no timer runs, and the clock would take the relay's delay for a slow link.
-                if byte_count > 0 && !client.is_draw_pending {
-                    self.state.handle_input(now, Input::Bytes { connection: None, byte_count });
-                }
-                return true;
-            }
-        }
-        self.state.handle_input(now, input)
-    }
-
-    fn check_link(&mut self) {
-        #[cfg(feature = "random-policy")]
-        if self.random_policy.is_some() {
-            return;
-        }
-        self.retry_policy.check_link(&mut self.state);
-    }
-
-    fn run_policy(&mut self, has_news: bool) -> Option<Result<VerifiedChain, UndecidedReason>> {
+    fn run_step(&mut self, mut has_news: bool) -> Option<Result<VerifiedChain, UndecidedReason>> {
+        has_news |= self.dispatcher.start_step(&mut self.state) || self.is_draw_pending;
         #[cfg(feature = "random-policy")]
         if let Some(policy) = &mut self.random_policy {
-            self.plan.needs_attestations = self.monitor_client.is_some() && policy.draw_mistake();
-            return policy.run_step(&mut self.state, &mut self.wake_time);
-        }
-        if has_news {
-            self.plan = build_plan(&mut self.state);
-            self.state.minority_cache = Default::default();
-            if let Some(result) = self.plan.result.take() {
-                return Some(result);
+            self.is_draw_pending &= !policy.draw_mistake();
+            if !self.is_draw_pending {
+                return self.dispatcher.run_random_step(&mut self.state, policy);
             }
-            claims::open_claim_requests(&mut self.state, &self.plan);
-            rounds::open_rounds(&mut self.state, &self.plan);
         }
-        self.wake_time =
-            self.retry_policy.send_requests(&mut self.state, &self.plan).min(self.state.find_next_change());
-        self.wake_time = self.wake_time.min(claims::find_refresh_time(&self.state, &self.plan));
-        None
+        if self.is_draw_pending {
+            self.state.update_machines();
+            match self.dispatcher.prepare_draw(&mut self.state) {
+                Preparation::Wait => return None,
+                Preparation::Draw => self.is_draw_pending = false,
+                Preparation::NewerList(version, sources) => {
+                    self.newer_sources = sources.into_iter().map(|source| (source, version)).collect();
+                    return Some(Err(UndecidedReason::Deadline));
+                }
+            }
+        }
+        self.dispatcher.check_link(&mut self.state);
+        self.state.verifier.expire_requests();
+        self.state.update_machines();
+        if has_news {
+            self.plan = self.dispatcher.replace_plan(&mut self.state);
+        }
+        let result = self.plan.result.take();
+        if result.is_none() {
+            self.dispatcher.send_requests(&mut self.state, &self.plan);
+        }
+        result
     }
 
     fn finish(&mut self, result: Result<VerifiedChain, UndecidedReason>) {
-        self.is_finished = true;
-        let suggests_overload = result.is_err() && self.retry_policy.suggests_overload(&self.state);
-        self.outcome = Some(report::build_outcome(&mut self.state, result, suggests_overload));
-        self.state.cancel_requests(|_, _, _| true);
-        self.monitor_client.iter_mut().for_each(|client| client.close_connections(&mut self.state));
+        let outcome = self.dispatcher.finish_sync(&mut self.state, result);
+        self.outcome = Some(SyncOutcome { queued_duration: self.queued_duration, ..outcome });
+        (self.is_finished, self.queued_at) = (true, None);
     }
 }
 
@@ -405,7 +362,14 @@ impl StateMachine for SyncMachine {
         }
         let now = self.resumed_at.saturating_add(now);
         let (is_timeout, had_answer) = (input == Input::Timeout, self.state.verifier.has_answer());
-        let mut has_news = self.route_input(now, input);
+        if let Some(time) = self.sleep_end.take() {
+            let clock = self.state.verifier.timeouts_mut().clock_mut();
+            clock.skip_to(now);
+            if now > time + SUSPENSION_THRESHOLD {
+                clock.record_interruption();
+            }
+        }
+        let mut has_news = self.state.handle_input(now, input);
         if self.state.clock().is_suspended() {
             self.drain_timeout_count =
                 Some(self.drain_timeout_count.map_or(0, |count| count + u8::from(is_timeout)));
@@ -415,22 +379,21 @@ impl StateMachine for SyncMachine {
             return;
         }
         if !had_answer && self.state.verifier.has_answer() {
-            first_answer::replace_failed_requests(&mut self.state);
+            dispatch::replace_failed_requests(&mut self.state);
             has_news = true;
         }
-        // Most wake-ups during a backoff only read the clock.
+        // Most wake-ups before the first claim only read the clock.
         if is_timeout
-            && (self.state.evidence().claims().is_empty()
-                || (self.state.is_congested && !self.has_batched_news))
+            && self.state.evidence().claims().is_empty()
+            && self.queued_at.is_none()
             && self.state.now() < self.wake_time
-            && self.state.clock().run_time() < self.monitor_wake_time
             && now < self.state.options.deadline
         {
-            return self.set_timer(self.wake_time);
+            return self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time);
         }
         self.has_batched_news |= has_news;
         let batch_delay = (self.advanced_at + BATCH_INTERVAL).saturating_sub(self.state.clock().run_time());
-        if self.state.table.entries().len() > UNBATCHED_REQUEST_COUNT
+        if self.state.count_requests() > UNBATCHED_REQUEST_COUNT
             && !batch_delay.is_zero()
             && now < self.state.options.deadline
         {
@@ -443,13 +406,13 @@ impl StateMachine for SyncMachine {
     }
 
     fn poll_action(&mut self) -> Option<Action> {
-        self.state.table.poll_action()
+        self.state.poll_action()
     }
 
     fn poll_timeout(&self) -> Duration {
         let time = match self.drain_timeout_count {
             Some(_) => self.state.clock().elapsed(),
-            None => self.state.clock().wake_time().min(self.state.options.deadline),
+            None => self.sleep_end.unwrap_or(self.state.clock().wake_time()).min(self.state.options.deadline),
         };
         time.saturating_sub(self.resumed_at)
     }
@@ -459,7 +422,6 @@ impl StateMachine for SyncMachine {
     }
 
     fn get_read_limit(&self, connection: ConnectionId) -> usize {
-        let limit = self.monitor_client.as_ref().and_then(|client| client.get_read_limit(connection));
-        limit.unwrap_or_else(|| self.state.table.get_read_limit(&self.state.verifier, connection))
+        self.state.get_read_limit(connection)
     }
 }

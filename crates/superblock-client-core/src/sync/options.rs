@@ -26,9 +26,8 @@ pub enum Transport {
 pub struct SyncOptions {
     /// The number of peers to draw.
     pub peer_count: usize,
-    /// The drawn peers that are asked directly at first; the claims of the others are relayed. With 1, nodes carry
-    /// nearly twice the syncs, but a sync takes longer, above all when that peer is dead or hostile. That suits syncs
-    /// which a push message triggers. See `journal/relayed-claims.md`.
+    /// The machines that are asked directly at first, the entry included; the other claims are relayed. 1 costs the nodes about
+    /// half as much, and a sync a relay's delay. A busy entry has that effect too. See `journal/relayed-claims.md`.
     pub direct_peer_count: usize,
     /// The answers that make a quorum. By default, more than half of the asked peers.
     pub minimum_peers: Option<usize>,
@@ -63,9 +62,6 @@ pub struct SyncOptions {
     /// Whether [`Transport::Streams`] has been chosen only because UDP was blocked before. A silent machine is then asked by
     /// datagram too before its window closes.
     pub defers_datagrams: bool,
-    /// Whether this sync repeats one whose refusal [suggests an overload](super::SyncOutcome::suggests_overload). It
-    /// then continues that sync's backoff: it asks one peer at first, and waits longer between requests.
-    pub follows_overload: bool,
 }
 
 impl Default for SyncOptions {
@@ -88,7 +84,6 @@ impl Default for SyncOptions {
             transport: Transport::default(),
             has_used_datagrams: false,
             defers_datagrams: false,
-            follows_overload: false,
         }
     }
 }

@@ -31,7 +31,7 @@ impl Session {
                     .is_ok_and(|log| log.contacts.contains_key(&peer));
                 if is_contacted
                     || monitor.is_portal_confirmed()
-                    || !budget.deduct_traffic(Allowance::OptionalRequests, Traffic::HANDSHAKE)
+                    || !budget.deduct_traffic(Allowance::Sync, Traffic::HANDSHAKE)
                 {
                     continue;
                 }

@@ -79,7 +79,8 @@ fn seven_forgers_are_examined_in_parallel() {
     };
     let [one, seven] = [1, 7].map(run_sync);
     assert_adopts_honest_tip(&seven);
-    assert_ends_within(&seven, 2 * one.elapsed.as_millis() as u64);
+    // The honest proof takes one more round trip unless an honest entry has sent it in advance.
+    assert_ends_within(&seven, 2 * one.elapsed.as_millis() as u64 + 100);
 }
 
 #[test]

@@ -19,7 +19,8 @@ fn agreeing_peers_cost_one_proof() {
     assert_adopts(&record, &HONEST);
     assert_eq!(list_outcomes(&record), [PeerOutcome::Agreed; 8]);
     assert_eq!(record.outcome.header_count, 8 + HONEST.proof().headers().len() - 1);
-    assert_eq!(record.outcome.round_trip_count, CLAIM_ROUND_TRIP_COUNT + 1);
+    // By datagram, the entry's data arrives together with the claims.
+    assert_eq!(record.outcome.round_trip_count, CLAIM_ROUND_TRIP_COUNT + usize::from(!record.outcome.has_datagram_answer));
 }
 
 #[test]
@@ -101,7 +102,7 @@ fn a_tip_falls_with_its_last_peer() {
 #[test]
 fn a_tip_that_changes_across_a_restart_is_no_wrong_reply() {
     let restart = CLAIMED_TIME..CLAIMED_TIME + Duration::from_millis(50);
-    let changing = SimulatedPeer::from_tip_change(&build_fork(6, 5), restart.start, &HONEST);
+    let changing = SimulatedPeer::from_tip_change(&build_fork(6, 5), restart.start, &HONEST).withhold_datagram_data();
     let record = set_up_new_client(vec![SimulatedPeer { outages: vec![restart], ..changing }]).run_sync();
     assert_adopts(&record, &HONEST);
     assert_eq!(list_outcomes(&record), [PeerOutcome::Agreed]);

@@ -27,9 +27,7 @@ fn a_dead_minority_prevents_no_first_sync_without_udp() {
     assert!(result.is_ok(), "T36: a dead minority prevented a sync without UDP");
 }
 
-/// Before its first answer, such a sync makes only three connects, and all of them can go to dead peers.
 #[test]
-#[should_panic(expected = "T36: a dead minority prevented a sync that remembers blocked UDP")]
 fn a_dead_minority_prevents_no_sync_that_remembers_blocked_udp() {
     let dead_masks = (0..=u8::MAX).filter(|mask| mask.count_ones() == 3);
     let mut refused_seeds = Vec::new();
@@ -49,8 +47,7 @@ fn a_dead_minority_prevents_no_sync_that_remembers_blocked_udp() {
             refused_seeds.push(seed);
         }
     }
-    assert!(refused_seeds.len() <= 5, "refused_seeds is {refused_seeds:?}, longer than its ceiling");
-    assert!(refused_seeds.is_empty(), "T36: a dead minority prevented a sync that remembers blocked UDP");
+    assert!(refused_seeds.is_empty(), "refused_seeds is {refused_seeds:?}");
 }
 
 #[test]
@@ -91,9 +88,7 @@ fn a_sync_without_tcp_is_verified_after_a_silent_outage_at_its_start() {
     assert_eq!(failures, [], "(has_used_datagrams, outage_milliseconds, seed) of the refusals");
 }
 
-/// Without a quorum, a silent machine's connect is abandoned after 950 ms, which is less than these peers' round trip.
 #[test]
-#[should_panic(expected = "T50: distant peers that answer only on a connection were not heard")]
 fn distant_peers_that_answer_only_on_a_connection_complete_the_quorum() {
     let distant = SimulatedPeer {
         datagrams: DatagramService::Dropped,
@@ -103,9 +98,5 @@ fn distant_peers_that_answer_only_on_a_connection_complete_the_quorum() {
     let mut peers = [list_peers(&HONEST, 2), list_silent_peers(3), vec![distant; 3]].concat();
     peers.iter_mut().for_each(|peer| peer.relay_fault = superblock_testkit::adversary::RelayFault::OmitAll);
     let record = create_setup(&HONEST, peers).run_sync();
-    if record.outcome.result.is_err() {
-        assert_refuses(&record, "too_few_peers");
-        panic!("T50: distant peers that answer only on a connection were not heard");
-    }
     assert_adopts_honest_tip(&record);
 }

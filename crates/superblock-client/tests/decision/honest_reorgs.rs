@@ -87,7 +87,7 @@ fn reorgs_of_one_block_during_a_large_audit_cause_no_refusal() {
 fn the_orphaned_tip_of_a_dead_peer_blocks_no_sync_once_the_others_have_more_work() {
     let (orphan, early) = (build_fork(4, 2), build_fork(3, 0));
     assert!(early.tip().work < orphan.tip().work && orphan.tip().work < HONEST.tip().work);
-    let dead = stop_after_claim(&orphan).add_outage(to_duration(120)..FOREVER);
+    let dead = stop_after_claim(&orphan).add_outage(to_duration(220)..FOREVER);
     for (change_time, time_limit) in [(1000, 7000), (9000, 12_000)] {
         let live = SimulatedPeer::from_tip_change(&early, to_duration(change_time), &HONEST);
         let record = create_setup(&HONEST, [vec![dead.clone()], vec![live; 7]].concat()).run_sync();

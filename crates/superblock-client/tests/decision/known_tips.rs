@@ -362,7 +362,10 @@ fn a_drained_peer_without_known_tips_costs_no_time_unless_it_lags() {
         let select_peer = move |now| if now < to_duration(1000) { early.clone() } else { late.clone() };
         let select_datagram_peer = select_peer.clone();
         let peer = remove_known_tips(SimulatedPeer::new(
-            move |context| (select_peer(context.now).accept_connection)(context),
+            move |context| {
+                let mut responders = [Duration::ZERO, Duration::MAX].map(|now| (select_peer(now).accept_connection)(context));
+                Box::new(move |context, request| responders[usize::from(context.now >= to_duration(1000))](context, request))
+            },
             move |context, datagram| (select_datagram_peer(context.now).answer_datagram)(context, datagram),
         ));
         for record in run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()) {

@@ -110,8 +110,9 @@ fn the_deadline_gives_no_lighter_tip() {
 fn claims_expire_during_a_suspension() {
     for seed in 0..8 {
         let suspensions = vec![CLAIMED_TIME..Duration::from_secs(3600)];
+        let peers = vec![SimulatedPeer::from_prover(&HONEST).withhold_datagram_data(); 8];
         assert_refuses(
-            &SyncSetup { suspensions, seed, ..set_up_new_client(list_peers(&HONEST, 8)) }.run_sync(),
+            &SyncSetup { suspensions, seed, ..set_up_new_client(peers) }.run_sync(),
             "suspended",
         );
     }

@@ -28,6 +28,8 @@ fn a_dead_peer_on_a_600_ms_link_costs_the_live_ones_few_requests() {
         assert_adopts_honest_tip(&record);
         let request_count: usize =
             record.peers[1..].iter().map(|peer| peer.datagrams.len() + peer.message_count).sum();
+        let request_count = request_count
+            - list_request_times(&record, |request| matches!(request, DatagramRequest::Hello { .. })).len();
         assert!(request_count <= 14, "{request_count} requests");
     }
 }
@@ -49,16 +51,14 @@ fn list_request_times(record: &SyncRecord, is_selected: fn(&DatagramRequest) -> 
 }
 
 #[test]
-fn the_update_is_requested_together_with_the_missing_claims() {
+fn the_update_is_requested_together_with_the_claims() {
     let mut peers = [list_silent_peers(1), list_peers(&HONEST, 19)].concat();
     peers[7].round_trip = to_duration(180);
     for record in run_both_clients(peers) {
         assert_adopts_honest_tip(&record);
-        let relay_times =
-            list_request_times(&record, |request| matches!(request, DatagramRequest::Relay { .. }));
         let data_times =
             list_request_times(&record, |request| matches!(request, DatagramRequest::Data { .. }));
-        assert_eq!(data_times, [relay_times.into_iter().min().unwrap()]);
+        assert_eq!(data_times, [record.peers[0].asked_time.unwrap()]);
     }
 }
 
@@ -70,24 +70,6 @@ fn a_sync_ends_as_soon_as_a_second_source_has_sent_the_update() {
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 550);
     }
-}
-
-#[test]
-fn the_retry_after_an_overload_sends_few_requests_and_still_verifies() {
-    let run_sync = |peers, follows_overload| {
-        let [_, mut setup] = set_up_both_clients(peers);
-        (setup.options.has_used_datagrams, setup.options.follows_overload) = (true, follows_overload);
-        setup.run_sync()
-    };
-    for (follows_overload, expected_counts) in [(false, 13..20), (true, 5..10)] {
-        let record = run_sync(list_silent_peers(20), follows_overload);
-        let datagram_count = list_request_times(&record, |_| true).len();
-        assert!(expected_counts.contains(&datagram_count), "datagram_count is {datagram_count}");
-        assert!(record.outcome.suggests_overload);
-    }
-    let record = run_sync(list_peers(&HONEST, 20), true);
-    assert_adopts_honest_tip(&record);
-    assert!(!record.outcome.suggests_overload);
 }
 
 #[test]

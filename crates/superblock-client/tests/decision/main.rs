@@ -1,6 +1,7 @@
 //! One test for each rule of the client's decision in `docs/security.md`, on the simulator.
 #![expect(clippy::duplicate_mod, reason = "these tests run once per transport")]
 
+mod admission;
 mod catching_up;
 mod changing_claims;
 mod cheap_chains;

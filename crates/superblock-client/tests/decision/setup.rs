@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use superblock_client_core::sync::Transport;
 use superblock_proof::Prover;
 use superblock_simulator::SimulatedPeer;
 use superblock_simulator::SyncRecord;
@@ -12,8 +11,8 @@ use superblock_testkit::chains::build_stored_chain;
 use super::TRANSPORT;
 use crate::fixture::{HONEST, RunWithQuorum, build_fork, create_setup};
 
-/// The round trips of a first claim.
-pub const CLAIM_ROUND_TRIP_COUNT: usize = if matches!(TRANSPORT, Transport::Datagrams) { 1 } else { 2 };
+/// The round trips of a first claim. The first is a hello or a connect.
+pub const CLAIM_ROUND_TRIP_COUNT: usize = 2;
 /// A time after a peer has sent its claim, and before it gets the next request.
 pub const CLAIMED_TIME: Duration = Duration::from_millis(100 * CLAIM_ROUND_TRIP_COUNT as u64 + 20);
 

@@ -18,9 +18,8 @@ fn an_update_takes_two_round_trips() {
             set_up_returning_client(&build_fork(offline_blocks, 0), list_peers(&HONEST, 8)).run_sync();
         let relation = assert_adopts(&record, &HONEST).stored_tip_relation();
         assert_eq!(relation, Some(StoredTipRelation::Extended));
-        let limit = if offline_blocks == 0 { CLAIM_ROUND_TRIP_COUNT } else { 2 };
         assert!(
-            record.outcome.round_trip_count <= limit,
+            record.outcome.round_trip_count <= 2,
             "{offline_blocks}: {}",
             record.outcome.round_trip_count
         );

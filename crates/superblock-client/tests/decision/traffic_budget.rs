@@ -99,7 +99,7 @@ fn a_sync_that_has_used_its_budget_neither_times_out_nor_names_a_timely_peer() {
         let record = setup.run_sync();
         assert_refuses(&record, "deadline");
         assert!(count_traffic(&record).1 <= CONNECT_LIMIT);
-        assert!(record.outcome.retry_after.is_some() && record.outcome.suggests_overload);
+        assert!(record.outcome.retry_after.is_some());
         assert!(!matches!(record.outcome.peers[0].fault, Some(PeerFault::Silence | PeerFault::Stall)));
     }
 }

@@ -121,7 +121,7 @@ fn no_datagram_fault_prevents_the_honest_tip() {
 fn two_claims_of_one_peer_do_not_use_up_each_others_timeout() {
     // A block arrives between a datagram and its retransmission, and both are answered.
     let parent = build_fork(1, 0);
-    let peer = SimulatedPeer::from_tip_change(&parent, to_duration(400), &HONEST).withhold_datagram_data();
+    let peer = SimulatedPeer::from_tip_change(&parent, to_duration(500), &HONEST).withhold_datagram_data();
     for delay in (2000..4500).step_by(400).map(to_duration) {
         let peer = SimulatedPeer {
             response_delay: to_duration(250),

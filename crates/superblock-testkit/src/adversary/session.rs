@@ -6,8 +6,8 @@ use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use superblock_client_core::sync::SyncOptions;
 use superblock_wire::{
-    KeyPair, Request, RespondError, Response, StreamResponder, TipSource, build_unknown_tip, encode,
-    message::ShortHash,
+    EntryStatus, KeyPair, RelayedAttestations, Request, RespondError, Response, StreamHello, StreamResponder,
+    Ticket, TipSource, build_unknown_tip, decode, encode, message::ShortHash, relay::RelayRequest,
 };
 
 use super::{
@@ -22,6 +22,15 @@ const CLAIM_DELAY_SHARE: f64 = 0.7;
 
 fn names_tip(request: &Request) -> bool {
     matches!(request, Request::Batch { tip: Some(_), .. } | Request::SignedBatch { .. })
+}
+
+/// Returns the request for attestations that `message` is or ends with.
+pub(super) fn find_attest_request(message: &Request) -> Option<RelayRequest> {
+    match message {
+        Request::Attest(request) => Some(request.clone()),
+        Request::Batch { requests, .. } => find_attest_request(&decode(requests.last()?).ok()?),
+        _ => None,
+    }
 }
 
 /// The state of one connection.
@@ -73,9 +82,12 @@ impl Session {
         if self.has_ended {
             return Vec::new();
         }
-        if let Request::Attest(request) = request {
-            let response = Response::Attestations(self.source.relay_attestations(request));
-            return vec![Action::Send(encode(&response))];
+        if let Some(attest) = find_attest_request(request) {
+            return self.relay_attestations(request, Some(self.source.relay_attestations(&attest)));
+        }
+        // A fault in this response would only show a client that the node is hostile before the draw.
+        if StreamHello::from_request(request).is_some() {
+            return Vec::from_iter(self.build_hello_action(request));
         }
         let mut actions = self.build_actions(request.clone()).unwrap_or_else(|_| vec![Action::Close]);
         let is_first = !std::mem::replace(&mut self.has_started, true);
@@ -93,6 +105,22 @@ impl Session {
             self.has_ended = true;
         }
         actions
+    }
+
+    fn build_hello_action(&self, message: &Request) -> Option<Action> {
+        let response = Response::Hello(EntryStatus::build(&self.source, Ticket::default()));
+        StreamHello::find_in_request(message).map(|_| Action::Send(encode(&response)))
+    }
+
+    /// Returns the script for a `message` with a request for attestations, whose answer is `relayed` or silence.
+    pub(super) fn relay_attestations(
+        &self,
+        message: &Request,
+        relayed: Option<RelayedAttestations>,
+    ) -> Vec<Action> {
+        let answer = relayed
+            .map_or(Action::StaySilent, |relayed| Action::Send(encode(&Response::Attestations(relayed))));
+        self.build_hello_action(message).into_iter().chain([answer]).collect()
     }
 
     /// Returns the script for one query, of which the node keeps no state. Where a stream's fault begins at a
@@ -140,6 +168,10 @@ impl Session {
                 (*after_height, *header_limit) = (0, u16::MAX);
             }
             for mut response in self.responder.build_responses(&self.source, &request)? {
+                if matches!(response, Response::Hello(_)) {
+                    responses.push((response, false, false));
+                    continue;
+                }
                 tip.adapt_response(&request, &mut response)?;
                 let is_claim = matches!(
                     response,

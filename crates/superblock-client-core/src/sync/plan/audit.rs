@@ -5,7 +5,7 @@ use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof, compute_score};
 use superblock_verifier::{AuditGap, FORK_SAMPLE_COUNT, Requirement, Tip, TipIndex, UndecidedReason};
 
 use super::{Planner, openings::ABRIDGED_SAMPLE_COUNT};
-use crate::sync::machines::Service;
+use crate::sync::dispatch::Service;
 
 /// The samples after a fork point that a claim answers before anything larger is downloaded for it.
 pub(super) const SCREEN_SAMPLE_COUNT: usize = 12;

@@ -10,7 +10,7 @@ use super::{
     fork_search::{EXPENSIVE_RATIO, ForkSearch},
     wait_until,
 };
-use crate::sync::machines::Service;
+use crate::sync::dispatch::Service;
 
 /// The samples that both sides of a close race pass before it causes a refusal.
 const CLOSE_RACE_SAMPLE_COUNT: usize = 48;

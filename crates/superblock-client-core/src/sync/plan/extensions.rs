@@ -6,7 +6,7 @@ use superblock_chain::Work;
 use superblock_verifier::{Evidence, Missing, Tip, TipIndex};
 
 use super::{Planner, ProofExtent};
-use crate::sync::machines::Service;
+use crate::sync::dispatch::Service;
 
 /// A sync avoids a second audit with more samples than this.
 pub(super) const LARGE_SAMPLE_COUNT: usize = 128;

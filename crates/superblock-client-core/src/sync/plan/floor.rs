@@ -4,7 +4,7 @@ use superblock_proof::Proof;
 use superblock_verifier::{FloorGap, KnownTipGap, RequestId, Requirement, TipIndex, UndecidedReason};
 
 use super::{Halt, Planner, known_tips::REFRESHED_CLAIMANT_COUNT};
-use crate::sync::machines::Service;
+use crate::sync::dispatch::Service;
 
 impl Planner<'_> {
     /// Adds the affordable audits that the floor requires of `leader` to `requirements`. Returns false while the blocks at

@@ -5,7 +5,7 @@ use superblock_proof::{MAXIMUM_PREFIX_SIZES, Proof};
 use superblock_verifier::{ClaimRecord, Fork, Tip, TipIndex, compute_work_ratio};
 
 use super::Planner;
-use crate::sync::{machines::Service, state::SyncState};
+use crate::sync::dispatch::{Service, SyncState};
 
 /// Above this share of the leader's work a rival is screened and located closely, because that costs
 /// less than the samples that its claim adds to the leader's audit.

@@ -8,28 +8,17 @@ use super::{
     audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
     has_large_audit, wait_until,
 };
-use crate::sync::{machines::Service, retry::compute_relay_lead, state::Purpose};
+use crate::sync::dispatch::Service;
 
 impl<'a> Planner<'a> {
     /// Once the first claims are in, fetches the heaviest prompt tip's update if a third of them are near it, and waits
     /// for that: the proof makes the search for a fork shorter, and often needless. A lone forger's proof must wait
     /// for its screen.
     pub(super) fn prefetch_proof(&mut self, ranking: &[TipIndex]) -> Step<()> {
-        // The claims that are about to arrive may be of a newer tip.
-        if self.state.is_congested
-            && self.is_claim_expected()
-            && !self.has_misbehaviour
-            && self.state.now() < self.state.table.get_retransmission_timeout()
-        {
-            return Ok(());
-        }
         let tip = match self.state.first_download {
-            Some(first_id) => self.state.list_requests().find_map(|(id, entry, purpose)| match purpose {
-                Purpose::Round { tip, extent: Some(ProofExtent::Prefetch) } => {
-                    (id == first_id && !entry.has_datagram_failure && !self.state.is_overdue(entry, purpose))
-                        .then_some(tip)
-                }
-                _ => None,
+            Some(first_id) => self.state.list_rounds().find_map(|round| {
+                (round.id == first_id && round.extent == Some(ProofExtent::Prefetch) && round.is_timely)
+                    .then_some(round.tip)
             }),
             None => ranking
                 .iter()
@@ -37,45 +26,23 @@ impl<'a> Planner<'a> {
                 .find(|tip| self.state.get_service(*tip) == Service::Prompt)
                 .filter(|tip| self.is_worth_prefetching(*tip)),
         };
-        let tip = tip.or_else(|| ranking.first().copied().filter(|tip| self.is_prefetch_repeated(*tip)));
         // A hedge may have brought the proof.
         let tip = tip.filter(|tip| self.evidence.get_tip(*tip).proof().is_none());
         tip.inspect(|tip| self.get_query(*tip).extent = Some(ProofExtent::Prefetch));
         wait_until(tip.is_none())
     }
 
-    /// Returns whether the proof of the heaviest `tip` still comes first although requests have been lost. Any other order takes
-    /// twice as many answers.
-    fn is_prefetch_repeated(&self, tip: TipIndex) -> bool {
-        let (state, evidence) = (self.state, self.evidence);
-        let count_near_claims =
-            || evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
-        state.is_congested
-            && state.get_service(tip) == Service::Prompt
-            && 3 * count_near_claims() >= evidence.claims().len()
-            && evidence.get_tip(tip).walk().headers().is_empty()
-            && evidence.count_headers() + super::count_usual_headers(evidence, tip) <= HEADER_BUDGET * 2 / 3
-            && evidence
-                .claims()
-                .iter()
-                .all(|claim| claim.tip != tip || evidence.peers()[claim.peer.0].wrong_reply.is_none())
-    }
-
     fn is_worth_prefetching(&self, tip: TipIndex) -> bool {
         let (state, evidence) = (self.state, self.evidence);
-        let is_imminent = state.now() + compute_relay_lead(state) < state.table.get_retransmission_timeout()
-            && self.is_claim_expected();
+        let is_imminent = state.is_claim_imminent() && self.is_claim_expected();
         let count_near_claims =
             || evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
         !is_imminent
             && !self.is_outranked(tip)
             && evidence.get_tip(tip).walk().headers().is_empty()
             && evidence.get_tip(tip).sample_count() == 0
-            && state
-                .table
-                .list_datagram_sources()
-                .any(|source| evidence.list_claims(tip).any(|claim| claim.peer.0 == source.peer))
-            && !state.list_requests().any(|(.., purpose)| matches!(purpose, Purpose::Round { tip: other, extent: Some(_) } if other == tip))
+            && state.has_datagram_answer()
+            && !state.list_rounds().any(|round| round.tip == tip && round.extent.is_some())
             && 3 * count_near_claims()
                 >= evidence.claims().len().max(state.options.peer_count.min(evidence.count_eligible_peers()))
     }

@@ -25,7 +25,7 @@ pub(super) use self::{
     openings::{find_challenge, select_first_points},
     speculation::count_usual_headers,
 };
-use super::{machines::Service, state::SyncState};
+use super::dispatch::{Service, SyncState};
 
 /// A part of a tip's proof, by ascending size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,7 +75,7 @@ impl Plan {
     pub(super) fn explain_deadline(&self, state: &SyncState) -> UndecidedReason {
         let (evidence, has_waited) =
             (state.evidence(), state.clock().elapsed() >= state.evidence().policy().claim_timeout);
-        match (self.blocker.clone().or_else(|| state.explain_unserved_tip()), evidence.check_quorum()) {
+        match (self.blocker.clone(), evidence.check_quorum()) {
             (Some(reason), _) => reason,
             _ if has_waited && evidence.rank_tips().is_empty() => explain_lack_of_tips(evidence),
             (_, Err(reason)) if has_waited => reason,
@@ -215,9 +215,7 @@ impl<'a> Planner<'a> {
             let others = rival_extensions.chain(&ranking).copied().filter(|other| *other != tip);
             let (heavier, lighter): (Vec<_>, Vec<_>) =
                 others.partition(|other| self.get_work(*other) > self.get_work(tip));
-            // During congestion, further peers are no help while another claimant is prompt.
-            if (self.has_slow_claimants(tip)
-                && (!self.state.is_congested || self.state.get_service(tip) > Service::Prompt))
+            if self.has_slow_claimants(tip)
                 || !heavier.iter().all(|other| evidence.is_recent_ancestor(tip, *other))
             {
                 self.draw_supporters();

@@ -3,7 +3,7 @@
 use superblock_verifier::{ClaimState, Peer, PeerIndex, RequestId, Support, TipIndex, WIDE_SAMPLE_SIZE};
 
 use super::{Planner, Step, known_tips::REFRESHED_CLAIMANT_COUNT, wait_until};
-use crate::sync::{machines::Service, state::Purpose};
+use crate::sync::dispatch::Service;
 
 /// The most close races of one sync that are checked with new claims.
 const RACE_CHECK_LIMIT: usize = 3;
@@ -100,10 +100,7 @@ impl Planner<'_> {
         let evidence = self.evidence;
         // A flood stops the clock until a prompt answer, so silent peers are not replaced as overdue.
         // A peer that prolongs its window will probably have to be overruled, so the other windows start now.
-        if self.state.is_flooded()
-            || self.state.has_prolonged_window()
-            || self.state.find_widening_time().is_some_and(|time| time <= self.state.now())
-        {
+        if self.state.is_flooded() || self.state.has_prolonged_window() {
             self.widen_sample();
         }
         if evidence.list_drawn_peers().any(|(_, peer)| peer.is_skipped()) {
@@ -124,7 +121,7 @@ impl Planner<'_> {
         let state = &self.state;
         state.options.defers_datagrams
             && self.evidence.claims().iter().all(|claim| claim.replica.is_some())
-            && !state.list_requests().any(|(_, entry, purpose)| state.is_overdue(entry, purpose))
+            && !state.has_overdue_request()
     }
 
     /// While even stale answers would not make a quorum for `winner`, draws in place of the peers that have left
@@ -187,13 +184,10 @@ impl Planner<'_> {
     pub(super) fn refresh_claims_early(&mut self, slow: &[TipIndex]) {
         let (state, evidence) = (self.state, self.evidence);
         let delay = evidence.policy().request_timeout / 5;
-        let start_times = state.list_requests().filter_map(|(_, entry, purpose)| {
-            entry
-                .first_attempt_at
-                .filter(|_| matches!(purpose, Purpose::Round { tip, .. } if slow.contains(&tip)))
-        });
+        let rounds = state.list_rounds().filter(|round| slow.contains(&round.tip));
+        let start_times = rounds.filter_map(|round| round.first_attempt_at);
         let has_stall = evidence.claims().iter().any(|claim| claim.state != ClaimState::Standing);
-        let is_enabled = evidence.policy().allows_overruling() && !state.is_congested && !has_stall;
+        let is_enabled = evidence.policy().allows_overruling() && !has_stall;
         let Some(due_time) = start_times.min().filter(|_| is_enabled).map(|time| time.saturating_add(delay))
         else {
             return;
@@ -224,10 +218,7 @@ impl Planner<'_> {
             self.state.get_service(*tip) == Service::Stalled
                 && evidence.list_claims(*tip).all(|claim| evidence.is_near(winner, claim))
         };
-        if !evidence.policy().allows_overruling()
-            && !self.state.is_congested
-            && unserved.iter().all(may_be_orphan)
-        {
+        if !evidence.policy().allows_overruling() && unserved.iter().all(may_be_orphan) {
             self.plan
                 .refreshed_peers
                 .extend(evidence.list_claimants(&[winner]).into_iter().take(REFRESHED_CLAIMANT_COUNT));

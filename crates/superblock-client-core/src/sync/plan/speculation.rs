@@ -9,7 +9,7 @@ use super::{
     Planner, ProofExtent,
     extensions::{LARGE_SAMPLE_COUNT, has_large_audit},
 };
-use crate::sync::{machines::Service, state::Purpose};
+use crate::sync::dispatch::Service;
 
 const SPECULATIVE_HEADER_LIMIT: usize = HEADER_BUDGET / 2;
 
@@ -49,10 +49,8 @@ impl Planner<'_> {
     /// Returns whether a speculative `tip` may download a proof of usual length, besides those that are requested.
     pub(super) fn can_afford_download(&self, tip: TipIndex) -> bool {
         let evidence = self.evidence;
-        let requested_tips = self.state.list_requests().filter_map(|(.., purpose)| match purpose {
-            Purpose::Round { tip, extent } if extent >= Some(ProofExtent::Prefetch) => Some(tip),
-            _ => None,
-        });
+        let downloads = self.state.list_rounds().filter(|round| round.extent >= Some(ProofExtent::Prefetch));
+        let requested_tips = downloads.map(|round| round.tip);
         let tips = BTreeSet::from_iter(requested_tips.chain([tip]));
         let header_count: usize = tips.into_iter().map(|tip| count_usual_headers(evidence, tip)).sum();
         evidence.get_tip(tip).proof().is_some()

@@ -3,7 +3,7 @@
 use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use superblock_net::transport::{self, ByteCounter, Connection};
-use superblock_wire::{KeyPair, Request, Response, decode, encode, message::MAXIMUM_REQUEST_BYTES};
+use superblock_wire::{KeyPair, decode, message::MAXIMUM_REQUEST_BYTES};
 use tokio::{
     io::copy_bidirectional,
     net::TcpStream,
@@ -11,6 +11,7 @@ use tokio::{
 };
 
 use super::{context::NodeContext, schedule::Audience};
+use crate::adversary::session::find_attest_request;
 use crate::adversary::{Action, Session};
 
 /// Ends floods and silences that a client never closes. It exceeds a client's deadline.
@@ -42,12 +43,10 @@ async fn build_script(
     session: &mut Session,
     request: &[u8],
 ) -> anyhow::Result<Vec<Action>> {
-    Ok(match decode(request)? {
-        Request::Attest(request) => {
-            let response = node.relay_attestations(&request).await.map(Response::Attestations);
-            vec![response.map_or(Action::StaySilent, |response| Action::Send(encode(&response)))]
-        }
-        request => session.respond(&request),
+    let request = decode(request)?;
+    Ok(match find_attest_request(&request) {
+        Some(attest) => session.relay_attestations(&request, node.relay_attestations(&attest).await),
+        None => session.respond(&request),
     })
 }
 

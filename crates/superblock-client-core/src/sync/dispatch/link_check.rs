@@ -6,12 +6,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use superblock_verifier::{ClaimKind, Endpoint, RequestId, Timeouts};
 
-use crate::{
-    requests::{Allowance, Carrier, Entry},
-    sync::state::{Purpose, SyncState},
-};
+use super::state::{Purpose, SyncState};
+use crate::requests::{Carrier, Entry};
 
-/// The number of probes in each of the first steps of a check. A later step, or one during congestion, has one.
+/// The number of probes in each of the first steps of a check. A later step, or one on a loaded network, has one.
 const STEP_PROBE_COUNTS: [usize; 3] = [1, 3, 8];
 /// One of this many steps also has a probe over Noise.
 const STREAM_STEP_INTERVAL: usize = 3;
@@ -80,12 +78,16 @@ impl LinkCheck {
             return due_time;
         }
         let machines = list_probe_targets(state);
-        let count = STEP_PROBE_COUNTS.get(self.step_count).filter(|_| !state.is_congested);
+        let count = STEP_PROBE_COUNTS.get(self.step_count).filter(|_| !state.is_loaded);
         let endpoints = machines.iter().cycle().skip(self.probe_count);
         for &endpoint in endpoints.take(count.map_or(1, |count| machines.len().min(*count))) {
             self.probe_count += 1;
-            let has_datagram_answer = state.table.get_overload_mark(endpoint).is_some();
-            let uses_datagram = has_datagram_answer && !state.reuses_connection(endpoint);
+            let machine = state.table.get_machine(endpoint);
+            let has_datagram_answer =
+                machine.has_datagram_answer || (machine.answered_at.is_none() && state.has_datagram_answer());
+            let uses_datagram = has_datagram_answer
+                && state.verifier.uses_datagrams(endpoint)
+                && !state.table.has_idle_connection(endpoint);
             self.send_probe(state, endpoint, if uses_datagram { Carrier::Datagram } else { Carrier::Stream });
         }
         // The link may have begun to filter datagrams.
@@ -112,14 +114,14 @@ impl LinkCheck {
             let id = state.open_claim_request(endpoint, Purpose::LinkProbe);
             let ending_ids = self.list_ending_windows(state);
             self.open_probes.push(Probe { id, endpoint, sent_at: state.now(), ending_ids });
-            state.table.send_with_allowance(&mut state.verifier, id, carrier, Allowance::FullAttempts);
+            state.table.send(&mut state.verifier, id, carrier);
         }
     }
 
     fn record_answers(&mut self, state: &mut SyncState) {
         // Only a refutation of its peer cancels a probe.
         let ended = self.open_probes.extract_if(.., |probe| !state.table.entries().contains_key(&probe.id));
-        let answered = ended.filter(|probe| !is_refuted(state, probe.endpoint));
+        let answered = ended.filter(|probe| !state.is_refuted(probe.endpoint));
         let Some(probe) = answered.max_by_key(|probe| probe.id) else { return };
         state.cancel_requests(|_, _, purpose| purpose == Purpose::LinkProbe);
         let delay = state.now().saturating_sub(probe.sent_at).min(LONGEST_LINK_DELAY);
@@ -162,19 +164,25 @@ fn list_window_requests(state: &SyncState) -> Vec<RequestId> {
     requests.map(|(id, ..)| id).collect()
 }
 
-/// Returns the unrefuted machines that have answered, in the order of their first claims.
+/// Returns the unrefuted machines of drawn peers that have answered, in the order of their first claims. If only relays
+/// have brought claims, it returns the machines of those peers.
 fn list_probe_targets(state: &SyncState) -> Vec<Endpoint> {
-    let machines = state.table.list_answering_machines();
-    let mut machines = Vec::from_iter(machines.filter(|endpoint| !is_refuted(state, *endpoint)));
+    let evidence = state.evidence();
+    let is_target = |endpoint: &Endpoint| {
+        evidence.find_drawn_peer(*endpoint).is_some_and(|peer| evidence.peers()[peer.0].has_answered())
+            && !state.is_refuted(*endpoint)
+    };
+    let mut machines = Vec::from_iter(state.table.list_answering_machines().filter(is_target));
+    if machines.is_empty() {
+        machines.extend(
+            evidence.list_drawn_peers().flat_map(|(peer, _)| state.list_machines(peer)).filter(is_target),
+        );
+    }
     machines.sort_by_cached_key(|endpoint| {
-        let mut claims = state.evidence().claims().iter();
+        let mut claims = evidence.claims().iter();
         claims
             .position(|claim| claim.peer.0 == endpoint.peer && claim.replica == Some(endpoint.replica))
             .unwrap_or(usize::MAX)
     });
     machines
-}
-
-fn is_refuted(state: &SyncState, endpoint: Endpoint) -> bool {
-    state.evidence().peers()[endpoint.peer].wrong_reply.is_some()
 }

@@ -1,68 +1,56 @@
-//! A plan and a retry policy that act at random. They test the split between verifier and policy: the
+//! A plan and a scheduler that act at random. They test the split between verifier and policy: the
 //! verifier must then refuse more often, but never adopt a wrong tip.
 
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
-use superblock_chain::Consensus;
 use superblock_verifier::{ClaimKind, Endpoint, ProofRange, Round, TipIndex};
 
 use super::{
-    CandidateList, StoredChain, SyncMachine, SyncOptions, UndecidedReason, VerifiedChain, claims,
-    plan::build_plan,
-    rounds,
+    claims, rounds,
     state::{Purpose, SyncState},
 };
-use crate::requests::{Carrier, Part};
-
-impl SyncMachine {
-    /// Like [`Self::new`], but requests are added, omitted, delayed, repeated and cancelled at random, and the
-    /// lightest tip that the verifier permits is adopted at once. The draw and the marks also have random times.
-    pub fn new_with_random_policy(
-        consensus: Consensus,
-        options: SyncOptions,
-        candidates: impl Into<CandidateList>,
-        stored: Option<StoredChain>,
-        unix_time: u64,
-        seed: [u8; 32],
-    ) -> Self {
-        let candidates = candidates.into();
-        let mut machine =
-            Self::create_idle(consensus, options, &candidates, stored, unix_time, seed, Default::default());
-        let mut random = StdRng::from_seed(machine.state.generator.random());
-        let mut draw_probability = || [0.0, 0.02, 0.3, 1.0, 1.0, 1.0, 1.0, 1.0][random.random_range(0..8)];
-        let send_probabilities =
-            candidates.peers.iter().map(|_| [(); 2].map(|()| draw_probability())).collect();
-        let mistake_probability = random.random::<f64>().powi(3) / 2.0;
-        machine.random_policy = Some(RandomPolicy { random, send_probabilities, mistake_probability });
-        machine.advance(true);
-        machine
-    }
-}
+use crate::{
+    requests::{Carrier, Part},
+    scheduler::Scheduler,
+    sync::{UndecidedReason, VerifiedChain, plan::build_plan},
+};
 
 #[derive(Debug)]
-pub(super) struct RandomPolicy {
+pub(in crate::sync) struct RandomPolicy {
     random: StdRng,
     /// For each peer, the probabilities with which a step sends a due datagram and a due connection attempt.
     send_probabilities: Vec<[f64; 2]>,
     /// The probability of each kind of needless action in a step.
     mistake_probability: f64,
+    /// The link time of the next step.
+    step_time: Duration,
 }
 
 impl RandomPolicy {
-    pub(super) fn draw_mistake(&mut self) -> bool {
+    pub(in crate::sync) fn new(state: &mut SyncState) -> Self {
+        let mut random = StdRng::from_seed(state.generator.random());
+        let mut draw_probability = || [0.0, 0.02, 0.3, 1.0, 1.0, 1.0, 1.0, 1.0][random.random_range(0..8)];
+        let send_probabilities =
+            (0..state.table.count_nodes()).map(|_| [(); 2].map(|()| draw_probability())).collect();
+        let mistake_probability = random.random::<f64>().powi(3) / 2.0;
+        Self { random, send_probabilities, mistake_probability, step_time: Duration::ZERO }
+    }
+
+    pub(in crate::sync) fn draw_mistake(&mut self) -> bool {
         self.random.random_bool(self.mistake_probability)
     }
 
-    pub(super) fn run_step(
+    pub(in crate::sync) fn run_step(
         &mut self,
         state: &mut SyncState,
-        wake_time: &mut Duration,
+        scheduler: &mut Scheduler,
     ) -> Option<Result<VerifiedChain, UndecidedReason>> {
-        if state.now() < *wake_time {
+        if !scheduler.is_due(state.verifier.timeouts(), self.step_time) {
             return None;
         }
-        *wake_time = state.now() + Duration::from_millis(self.random.random_range(1..300));
+        self.step_time = state.now() + Duration::from_millis(self.random.random_range(1..300));
+        scheduler.wake_at(self.step_time);
         let (evidence, tips) = (state.evidence(), state.evidence().rank_tips());
         if let Some(chain) =
             tips.iter().rev().find_map(|tip| evidence.check_adoption(*tip, state.get_unix_time()).ok())
@@ -85,8 +73,7 @@ impl RandomPolicy {
             for (carrier, probability) in
                 [Carrier::Datagram, Carrier::Stream].into_iter().zip(self.send_probabilities[peer])
             {
-                let is_due = carrier == Carrier::Stream
-                    || state.table.find_due_time(state.verifier.timeouts(), id, carrier).is_some();
+                let is_due = carrier == Carrier::Stream || !state.verifier.timeouts().has_expired(id);
                 if (is_due || self.draw_mistake()) && self.random.random_bool(probability) {
                     state.table.send(&mut state.verifier, id, carrier);
                 }
@@ -115,6 +102,9 @@ impl RandomPolicy {
                 [self.random.random_range(0..4)];
             state.open_claim_request(endpoint, Purpose::Claim(kind));
         }
+        // Any node can be an entry.
+        let entry = Endpoint { peer: self.random.random_range(0..state.table.count_nodes()), replica: 0 };
+        let endpoint = if self.random.random_bool(0.2) { entry } else { endpoint };
         if self.draw_mistake() {
             let peers =
                 state.evidence().list_drawn_peers().map(|(peer, _)| peer).filter(|_| self.random.random());

@@ -12,9 +12,15 @@ use superblock_verifier::{
 };
 use superblock_wire::{Request, datagram::SignedClaim, decode, message::shorten_hash};
 
-use super::{Input, SyncOptions, machines::MachineStatus, plan::ProofExtent};
-use crate::requests::{
-    Allowance, ConnectionId, DatagramForm, Entry, Part, Protocol, RequestTable, TrafficBudget,
+use super::{machines::MachineStatus, prefetch::Prefetch};
+use crate::{
+    entries::{Admission, EntrySearch},
+    requests::{
+        Action, Allowance, ConnectionId, DatagramForm, Entry, Input, Part, Protocol, RequestTable,
+        TrafficBudget,
+    },
+    scheduler::{Requester, Scheduler},
+    sync::{CandidateList, SyncOptions, Transport, plan::ProofExtent},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,28 +62,28 @@ impl Protocol for Verifier {
         match part {
             Part::Update { header_limit, .. } => self.add_update(id, body, *header_limit),
             Part::Relay(_) => decode(body).map(|relayed| self.add_relayed_claims(id, &relayed)).is_ok(),
-            Part::Attest(_) => false,
+            Part::Attest(_) | Part::Complaint(_) => false,
             Part::Query(request) => self.add_body(id, request, body),
         }
     }
 }
 
 #[derive(Debug)]
-pub(super) struct SyncState {
-    pub(super) options: SyncOptions,
-    pub(super) verifier: Verifier,
+pub(in crate::sync) struct SyncState {
+    pub(in crate::sync) options: SyncOptions,
+    pub(in crate::sync) verifier: Verifier,
+    /// The first round for a proof.
+    pub(in crate::sync) first_download: Option<RequestId>,
+    /// For each rival in a close race, the first request with which both sides were asked again.
+    pub(in crate::sync) race_checks: BTreeMap<TipIndex, RequestId>,
+
     pub(super) table: RequestTable,
+    pub(super) entries: EntrySearch,
+    pub(super) prefetch: Option<Prefetch>,
+    /// The result of [`Self::has_load_report`] at the start of this step.
+    pub(super) is_loaded: bool,
     /// For delays and for the choice among machines.
     pub(super) generator: StdRng,
-    /// The first round for a proof.
-    pub(super) first_download: Option<RequestId>,
-    /// For each rival in a close race, the first request with which both sides were asked again.
-    pub(super) race_checks: BTreeMap<TipIndex, RequestId>,
-    /// Whether the nodes [report an overload](super::congestion).
-    pub(super) is_congested: bool,
-    /// By peer, the time at which it last failed the stall check of a congested sync.
-    pub(super) stall_times: BTreeMap<usize, Duration>,
-
     start_unix_time: u64,
     purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
     pub(super) machines: BTreeMap<Endpoint, MachineStatus>,
@@ -85,24 +91,35 @@ pub(super) struct SyncState {
     pub(super) minority_cache: Mutex<BTreeMap<TipIndex, bool>>,
 }
 
+impl Requester for SyncState {
+    type Protocol = Verifier;
+
+    fn split_mut(&mut self) -> (&mut RequestTable, &mut Verifier) {
+        (&mut self.table, &mut self.verifier)
+    }
+}
+
 impl SyncState {
-    pub(super) fn new(
+    pub(in crate::sync) fn new(
         verifier: Verifier,
         options: SyncOptions,
+        list: &CandidateList,
         unix_time: u64,
         mut generator: StdRng,
         budget: TrafficBudget,
     ) -> Self {
+        let nodes = list.peers.iter().chain(&list.monitors).chain(&list.entries);
+        let uses_datagrams = options.transport == Transport::Datagrams || options.defers_datagrams;
         Self {
             options,
             verifier,
-            table: RequestTable::new(generator.random(), [], budget, Allowance::SingleRequests),
-            generator,
             first_download: None,
-
             race_checks: BTreeMap::new(),
-            is_congested: false,
-            stall_times: BTreeMap::new(),
+            table: RequestTable::new(generator.random(), nodes, budget, Allowance::Sync),
+            entries: EntrySearch::new(list, uses_datagrams, &mut generator),
+            prefetch: None,
+            is_loaded: false,
+            generator,
             start_unix_time: unix_time,
             purposes: BTreeMap::new(),
             machines: BTreeMap::new(),
@@ -110,63 +127,133 @@ impl SyncState {
         }
     }
 
-    pub(super) fn evidence(&self) -> &Evidence {
+    /// Returns false for a sync that connects to all its peers anyway. A hello would cost that two more round trips.
+    pub(super) fn starts_with_hello(&self) -> bool {
+        let options = &self.options;
+        options.transport == Transport::Datagrams
+            || options.direct_peer_count < options.peer_count
+            || self.evidence().has_monitors()
+    }
+
+    pub(super) fn seek_entry(&mut self, scheduler: &mut Scheduler) -> Admission {
+        self.entries.seek_entry(&mut (&mut self.table, &mut self.verifier), scheduler, self.options.deadline)
+    }
+
+    pub(super) fn list_entries(&self) -> impl Iterator<Item = Endpoint> {
+        self.entries.list_entries(&self.table, self.verifier.timeouts())
+    }
+
+    pub(super) fn has_ticket(&self) -> bool {
+        self.entries.find_ticket(&self.table, self.verifier.timeouts()).is_some()
+    }
+
+    /// Returns whether the sync has no entry, and a ticket that is not due.
+    pub(super) fn is_queued(&self) -> bool {
+        self.has_ticket() && self.list_entries().next().is_none()
+    }
+
+    /// Returns whether any machine has answered, if only a hello.
+    pub(super) fn has_answer(&self) -> bool {
+        self.table
+            .machines()
+            .values()
+            .any(|machine| machine.answered_at.is_some() || machine.greeting.is_some())
+    }
+
+    pub(super) fn is_offline(&self) -> bool {
+        self.entries.is_offline(&self.table)
+    }
+
+    pub(super) fn has_quorum(&self) -> bool {
+        self.evidence().check_quorum().is_ok()
+    }
+
+    pub(in crate::sync) fn is_over_budget(&self) -> bool {
+        self.table.is_over_budget()
+    }
+
+    pub(in crate::sync) fn count_requests(&self) -> usize {
+        self.table.entries().len()
+    }
+
+    pub(in crate::sync) fn has_connection(&self) -> bool {
+        self.table.entries().values().any(Entry::has_connection)
+    }
+
+    pub(in crate::sync) fn poll_action(&mut self) -> Option<Action> {
+        self.table.poll_action()
+    }
+
+    pub(in crate::sync) fn get_read_limit(&self, connection: ConnectionId) -> usize {
+        self.table.get_read_limit(&self.verifier, connection)
+    }
+
+    /// Forgets the idle connections and the pending actions, after the driver has closed its connections.
+    pub(in crate::sync) fn remove_connections(&mut self) {
+        self.table.remove_idle_connections();
+        while self.poll_action().is_some() {}
+    }
+
+    pub(in crate::sync) fn evidence(&self) -> &Evidence {
         self.verifier.evidence()
     }
 
-    pub(super) fn clock(&self) -> &LinkClock {
+    pub(in crate::sync) fn clock(&self) -> &LinkClock {
         self.verifier.timeouts().clock()
     }
 
-    pub(super) fn now(&self) -> Duration {
+    pub(in crate::sync) fn now(&self) -> Duration {
         self.clock().now()
     }
 
-    pub(super) fn get_unix_time(&self) -> u64 {
+    pub(in crate::sync) fn get_unix_time(&self) -> u64 {
         self.start_unix_time.saturating_add(self.clock().elapsed().as_secs())
     }
 
     pub(super) fn list_requests(&self) -> impl Iterator<Item = (RequestId, &Entry, Purpose)> + Clone {
-        self.table
-            .entries()
-            .iter()
-            .zip(self.purposes.values())
-            .map(|((id, entry), (_, purpose))| (*id, entry, *purpose))
+        self.purposes.iter().map(|(id, (_, purpose))| (*id, &self.table.entries()[id], *purpose))
     }
 
     pub(super) fn get_request(&self, id: RequestId) -> Option<(Endpoint, Purpose)> {
         self.purposes.get(&id).copied()
     }
 
-    pub(super) fn has_datagram_answer(&self) -> bool {
+    pub(in crate::sync) fn has_datagram_answer(&self) -> bool {
         self.table.has_datagram_answer()
     }
 
     /// Returns false if `input` cannot change the plan, like a part of a reply.
-    pub(super) fn handle_input(&mut self, now: Duration, input: Input<'_>) -> bool {
+    pub(in crate::sync) fn handle_input(&mut self, now: Duration, input: Input<'_>) -> bool {
         let summarize = |state: &Self| {
             let failure_count =
                 state.table.entries().values().filter(|entry| entry.has_datagram_failure).count();
-            (state.table.entries().len(), failure_count, state.evidence().count_headers(), state.is_flooded())
+            let counts = [
+                state.table.entries().len(),
+                failure_count,
+                state.evidence().count_headers(),
+                state.table.status_count(),
+            ];
+            (counts, state.is_flooded())
         };
         let summary = summarize(self);
         self.table.handle_input(&mut self.verifier, now, &input);
         for (_, (endpoint, purpose)) in
-            self.purposes.extract_if(.., |id, _| !self.table.entries().contains_key(id))
+            Vec::from_iter(self.purposes.extract_if(.., |id, _| !self.table.entries().contains_key(id)))
         {
             if let Purpose::Round { tip, extent } = purpose {
-                let machine = self.machines.entry(endpoint).or_default();
-                machine.answered_rounds.push((tip, extent));
-                machine.answered_at = self.verifier.timeouts().clock().now();
+                self.record_answered_round(endpoint, tip, extent);
             }
         }
 
         // A prompt answer refunds the time for which the probe's own reply has stopped the clock.
         if let Input::Bytes { connection: Some(connection), .. } = input
             && let Some(id) = self.table.find_request(connection)
-            && self.purposes[&id].1 == Purpose::LinkProbe
+            && self.purposes.get(&id).is_some_and(|(_, purpose)| *purpose == Purpose::LinkProbe)
         {
             self.verifier.timeouts_mut().clock_mut().mark_read_unrequested();
+        }
+        if input.get_peer().is_some_and(|peer| peer >= self.evidence().peers().len()) {
+            return true;
         }
         match input {
             Input::NoAddress(endpoint) => self.verifier.record_failed_lookup(endpoint),
@@ -192,6 +279,17 @@ impl SyncState {
         true
     }
 
+    pub(super) fn record_answered_round(
+        &mut self,
+        endpoint: Endpoint,
+        tip: TipIndex,
+        extent: Option<ProofExtent>,
+    ) {
+        let machine = self.machines.entry(endpoint).or_default();
+        machine.answered_rounds.push((tip, extent));
+        machine.answered_at = self.verifier.timeouts().clock().now();
+    }
+
     fn insert_request(&mut self, id: RequestId, endpoint: Endpoint, purpose: Purpose, parts: Vec<Part>) {
         let data = match purpose {
             Purpose::Round { tip, .. } => {
@@ -200,9 +298,10 @@ impl SyncState {
             Purpose::Relay => Some((Default::default(), parts)),
             _ => None,
         };
-        let form = DatagramForm { nonce: Some(self.verifier.get_nonce(id)), data };
-        let form = self.evidence().uses_datagrams(PeerIndex(endpoint.peer)).then_some(form);
-        self.table.insert(self.verifier.timeouts(), id, endpoint, form);
+        let asks_claim = purpose != Purpose::Relay && self.evidence().find_drawn_peer(endpoint).is_some();
+        let (needs_admission, nonce) = (data.is_some(), asks_claim.then(|| self.verifier.get_nonce(id)));
+        let form = self.verifier.uses_datagrams(endpoint).then_some(DatagramForm { nonce, data });
+        self.table.insert(self.verifier.timeouts(), id, endpoint, form).needs_admission = needs_admission;
         self.purposes.insert(id, (endpoint, purpose));
     }
 
@@ -247,6 +346,13 @@ impl SyncState {
             queries.chain(update.clone()).collect(),
         );
         Some(id)
+    }
+
+    pub(super) fn cancel_all_requests(&mut self) {
+        self.purposes.clear();
+        for id in Vec::from_iter(self.table.entries().keys().copied()) {
+            self.table.cancel(&mut self.verifier, id);
+        }
     }
 
     pub(super) fn cancel_requests(&mut self, is_selected: impl Fn(&Self, RequestId, Purpose) -> bool) {

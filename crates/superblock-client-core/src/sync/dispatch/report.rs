@@ -6,11 +6,16 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockReference, Level};
 use superblock_proof::{Proof, Score, compute_score};
-use superblock_verifier::{ClaimRecord, Evidence, PeerIndex, UndecidedReason, VerifiedChain, Window};
+use superblock_verifier::{
+    ClaimRecord, Endpoint, Evidence, PeerIndex, UndecidedReason, VerifiedChain, Window,
+};
 use superblock_wire::SigningKey;
 
 use super::state::SyncState;
+use crate::sync::plan::Plan;
 
+/// The connects that a closed port refuses within the timeout of one round.
+const TIMEOUT_FAILURE_COUNT: u32 = 20;
 /// More bytes than this, on connections that then failed, are a flood.
 const FLOOD_BYTE_COUNT: u32 = 8192;
 /// The range of [`SyncOutcome::retry_after`].
@@ -114,34 +119,63 @@ pub struct SyncOutcome {
     pub queued_duration: Duration,
     /// Whether any claim came in a datagram.
     pub has_datagram_answer: bool,
-    /// After a refusal that a later sync can overcome, the randomized time to wait before that sync.
+    /// After a refusal that a later sync can overcome, the time to wait before that sync. It is random, unless the client has a ticket.
     pub retry_after: Option<Duration>,
-    /// Whether a refusal has followed many unanswered requests. The next sync should then have
-    /// [`SyncOptions::follows_overload`](super::SyncOptions::follows_overload).
-    pub suggests_overload: bool,
+    /// A machine that has admitted the sync.
+    pub entry: Option<Endpoint>,
 }
 
 pub(super) fn build_outcome(
     state: &mut SyncState,
     result: Result<VerifiedChain, UndecidedReason>,
-    suggests_overload: bool,
+    due_time: Option<Duration>,
 ) -> SyncOutcome {
+    let entry = state.list_entries().next();
     let asked = state.evidence().list_drawn_peers().filter(|(_, peer)| peer.is_asked);
     let peers = state.evidence().peers();
     SyncOutcome {
         is_attested: state.evidence().is_attested(),
         excluded_peers: (0..peers.len()).filter(|index| peers[*index].is_excluded).collect(),
         peers: asked.map(|(index, _)| build_peer_report(state, index, result.as_ref().ok())).collect(),
-        retry_after: result
-            .as_ref()
-            .is_err_and(UndecidedReason::can_retry)
-            .then(|| state.generator.random_range(RETRY_DELAYS)),
-        suggests_overload,
+        retry_after: match &result {
+            Err(UndecidedReason::Overloaded) => {
+                due_time.map(|time| time.saturating_sub(state.clock().elapsed()))
+            }
+            Err(reason) if reason.can_retry() => Some(state.generator.random_range(RETRY_DELAYS)),
+            _ => None,
+        },
+        entry,
+        queued_duration: Duration::ZERO,
         result,
         header_count: state.evidence().count_headers(),
         round_trip_count: state.table.round_trip_count(),
-        queued_duration: Duration::ZERO,
         has_datagram_answer: state.has_datagram_answer(),
+    }
+}
+
+impl SyncState {
+    /// Returns the reason for a sync whose time or budget has run out.
+    ///
+    /// With load, a local failure or no budget, it has held requests back, so a slow peer may be honest. It then names only the
+    /// peers that have timed out, have failed as many connects as in a timeout, have given only tickets, or have named a known tip.
+    pub(in crate::sync) fn explain_deadline(&self, plan: &Plan) -> UndecidedReason {
+        let (mut reason, evidence) = (plan.explain_deadline(self), self.evidence());
+        let has_held_requests =
+            self.is_loaded || self.table.is_over_budget() || self.table.has_local_failure();
+        let (UndecidedReason::SilentHigherClaim { peers, .. }, true) = (&mut reason, has_held_requests)
+        else {
+            return reason;
+        };
+        peers.retain(|&index| {
+            let (peer, entries) = (PeerIndex(index), self.table.entries().values());
+            let failure_counts =
+                entries.filter(|entry| entry.endpoint.peer == index).map(|entry| entry.remote_failure_count);
+            evidence.list_peer_claims(peer).any(|claim| {
+                evidence.has_expired(claim) || (self.has_lasting_wait(peer) && self.is_disputed(claim.tip))
+            }) || failure_counts.sum::<u32>() >= TIMEOUT_FAILURE_COUNT
+                || plan.known_tip_peers.contains(&peer)
+        });
+        if peers.is_empty() { UndecidedReason::Deadline } else { reason }
     }
 }
 

@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use superblock_verifier::{Endpoint, RequestId};
 
-use crate::{
-    requests::{Allowance, Carrier},
-    sync::state::{Purpose, SyncState},
-};
+use super::state::{Purpose, SyncState};
+use crate::requests::Carrier;
 
 /// Probes start when unrequested bytes have stopped the clock for this long.
 const FLOOD_DURATION: Duration = Duration::from_millis(500);
@@ -63,6 +61,6 @@ impl Probes {
         });
         let id = state.open_claim_request(endpoint, Purpose::Probe);
         self.open_probes.push((id, endpoint, run_time));
-        state.table.send_with_allowance(&mut state.verifier, id, Carrier::Datagram, Allowance::FullAttempts);
+        state.table.send(&mut state.verifier, id, Carrier::Datagram);
     }
 }

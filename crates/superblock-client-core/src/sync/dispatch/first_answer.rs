@@ -6,7 +6,7 @@ use super::state::{Purpose, SyncState};
 
 /// Replaces the requests for claims that had no route, because those have stopped their datagrams, and the connects whose
 /// SYNs have become rarer than the window. The verifier has restarted all timers.
-pub(super) fn replace_failed_requests(state: &mut SyncState) {
+pub(in crate::sync) fn replace_failed_requests(state: &mut SyncState) {
     state.cancel_requests(|state, id, purpose| {
         let entry = &state.table.entries()[&id];
         let was_offline = entry.is_unreachable || (entry.has_send_error && entry.flight_count > 1);

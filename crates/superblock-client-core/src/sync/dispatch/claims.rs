@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use superblock_verifier::{ClaimKind, Endpoint, PeerIndex, RequestId, Window};
 
-use super::{
-    plan::Plan,
-    retry::is_in_flight,
-    state::{Purpose, SyncState},
+use super::state::{Purpose, SyncState};
+use crate::{
+    scheduler::{Need, Priority, Scheduler},
+    sync::plan::Plan,
 };
 
 /// While a decision lacks support, a peer that has given none is asked again at this interval.
@@ -21,7 +21,7 @@ const FIRST_KNOWN_TIP_INTERVAL: Duration = Duration::from_millis(250);
 fn is_claim_in_flight(state: &SyncState, peer: usize) -> bool {
     let machine = state.get_machine(Endpoint { peer, replica: 0 });
     let is_pending = |(id, _)| {
-        is_in_flight(state, id) || state.table.entries().get(&id).is_some_and(|entry| !entry.is_sent())
+        state.is_in_flight(id) || state.table.entries().get(&id).is_some_and(|entry| !entry.is_sent())
     };
     !state.evidence().peers()[peer].has_answered()
         && !machine.is_overdue
@@ -31,10 +31,10 @@ fn is_claim_in_flight(state: &SyncState, peer: usize) -> bool {
 pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
     state.cancel_requests(|state, id, purpose| {
         let entry = &state.table.entries()[&id];
-        let peer = &state.evidence().peers()[entry.endpoint.peer];
         let lacks_only_update = purpose == Purpose::Claim(ClaimKind::FirstWithUpdate)
-            && peer.windows[entry.endpoint.replica] == Window::Answered;
-        (peer.wrong_reply.is_some() && purpose != Purpose::Relay)
+            && state.evidence().peers()[entry.endpoint.peer].windows[entry.endpoint.replica]
+                == Window::Answered;
+        (state.is_refuted(entry.endpoint) && purpose != Purpose::Relay)
             || state.verifier.needs_datagrams(id)
             || (lacks_only_update && state.is_overdue(entry, purpose))
     });
@@ -76,24 +76,38 @@ pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
     }
 }
 
+/// Passes each of the direct requests in `needs` to `scheduler`.
+pub(super) fn send_claim_requests(
+    state: &mut SyncState,
+    scheduler: &mut Scheduler,
+    needs: &[(RequestId, Priority)],
+) {
+    for (id, priority) in needs {
+        let was_sent = state.table.entries()[id].is_sent();
+        scheduler.serve_requests(state, Need::new(&[*id], *priority));
+        if !was_sent {
+            scheduler.wake_at(state.find_loss_time(*id));
+        }
+    }
+}
+
 fn get_refresh_interval(state: &SyncState, plan: &Plan, endpoint: Endpoint) -> Duration {
-    if state.is_congested || !plan.known_tip_peers.contains(&PeerIndex(endpoint.peer)) {
+    if state.is_loaded || !plan.known_tip_peers.contains(&PeerIndex(endpoint.peer)) {
         return REFRESH_INTERVAL;
     }
     let factor = 2u32.saturating_pow(state.get_machine(endpoint).known_tip_refresh_count);
     FIRST_KNOWN_TIP_INTERVAL.saturating_mul(factor).min(REFRESH_INTERVAL)
 }
 
-/// Returns the time by which peers are asked again. A sync may build no plan before then. A congested one sets this timer only for
-/// the peers with known tips, and its interval grows with its age.
+/// Returns the time by which peers are asked again. A sync may build no plan before then.
 pub(super) fn find_refresh_time(state: &SyncState, plan: &Plan) -> Duration {
-    let peers = match state.is_congested || state.evidence().policy().allows_overruling() {
+    let peers = match state.evidence().policy().allows_overruling() {
         true => &plan.known_tip_peers,
         false => &plan.refreshed_peers,
     };
     let times = peers.iter().flat_map(|peer| state.list_machines(*peer)).filter_map(|endpoint| {
         let (_, time) = state.get_machine(endpoint).claim_request?;
-        Some(time + get_refresh_interval(state, plan, endpoint) + time / 3 * u32::from(state.is_congested))
+        Some(time + get_refresh_interval(state, plan, endpoint))
     });
     times.filter(|time| *time > state.now()).min().unwrap_or(Duration::MAX)
 }

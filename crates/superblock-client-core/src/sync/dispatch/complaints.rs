@@ -4,8 +4,14 @@ use std::time::Duration;
 
 use superblock_verifier::{ClaimRecord, Endpoint};
 
-use super::exchanges::Exchanges;
-use crate::sync::{CandidateList, machines::Service, plan::Plan, state::SyncState};
+use superblock_wire::Request;
+
+use super::{machines::Service, state::SyncState};
+use crate::{
+    requests::{Part, PlainRequest},
+    scheduler::{Need, Priority, Scheduler},
+    sync::{CandidateList, plan::Plan},
+};
 
 /// The most claims that one sync forwards. Other wallets forward the rest.
 const COMPLAINT_LIMIT: usize = 4;
@@ -42,13 +48,8 @@ impl Complaints {
     }
 
     /// Forwards each claim that has held up the sync for a quarter of a window. A close race ends it sooner, so its
-    /// claims are forwarded at once. Returns the time at which the next one may be due.
-    pub(super) fn send_complaints(
-        &mut self,
-        state: &mut SyncState,
-        plan: &Plan,
-        exchanges: &mut Exchanges,
-    ) -> Duration {
+    /// claims are forwarded at once.
+    pub(super) fn send_complaints(&mut self, state: &mut SyncState, scheduler: &mut Scheduler, plan: &Plan) {
         let now = state.clock().run_time();
         self.due_times
             .resize(state.evidence().claims().len(), now + state.evidence().policy().claim_timeout / 4);
@@ -61,11 +62,22 @@ impl Complaints {
                 && let Some(complaint) = claim.complaint.clone()
             {
                 (*due_time, self.sent_count) = (Duration::MAX, self.sent_count + 1);
-                self.monitors
-                    .iter()
-                    .for_each(|monitor| exchanges.send_complaint(state, *monitor, complaint.clone()));
+                for &monitor in &self.monitors {
+                    let (message, part) =
+                        (Some(Request::Complaint(complaint.clone())), Part::Complaint(complaint.clone()));
+                    let request = PlainRequest::Data { message, part: Some((Default::default(), part)) };
+                    let uses_datagrams = state.has_datagram_answer();
+                    let id = state.table.insert_plain(
+                        state.verifier.timeouts_mut(),
+                        monitor,
+                        request,
+                        uses_datagrams,
+                    );
+                    scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
+                }
             }
         }
-        self.due_times.iter().copied().filter(|time| *time > now).min().unwrap_or(Duration::MAX)
+        let due_time = self.due_times.iter().copied().filter(|time| *time > now).min();
+        scheduler.wake_at(due_time.map_or(Duration::MAX, |time| state.now().saturating_add(time - now)));
     }
 }

@@ -1,6 +1,6 @@
 //! The choice of the machines that get the plan's queries. One round has all that is needed about one tip.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use superblock_proof::Update;
 use superblock_verifier::{
@@ -9,14 +9,17 @@ use superblock_verifier::{
 use superblock_wire::{Request, message::SEGMENT_HEADER_LIMIT};
 
 use super::{
-    plan::{
+    prefetch::find_prefetching_tip,
+    state::{Purpose, SyncState},
+};
+use crate::{
+    requests::Part,
+    scheduler::{Need, Priority, Scheduler},
+    sync::plan::{
         Plan, ProofExtent, Query, count_usual_headers, find_challenge, has_large_audit, has_passed_screen,
         may_extend, select_first_points,
     },
-    retry::is_in_flight,
-    state::{Purpose, SyncState},
 };
-use crate::requests::Part;
 
 /// The headers that a claimant is asked for first, once another claimant of its tip has given a wrong reply.
 const TRIAL_HEADER_COUNT: u16 = 4;
@@ -26,8 +29,13 @@ const MERGE_RETRY_HEADER_COUNT: u16 = SEGMENT_HEADER_LIMIT as u16;
 const OPEN_ROUND_LIMIT: usize = 3;
 /// Beyond this many open rounds about one tip, a machine's first gets only a trial of the proof.
 const FULL_ROUND_LIMIT: usize = 7;
+/// A node drops a datagram that has waited for this long.
+const NODE_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
+/// An entry that lacks a tip gets this long for the new block, before it is asked once more.
+const BLOCK_RELAY_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
+    cancel_failed_entry_rounds(state);
     state.cancel_requests(|state, id, purpose| {
         let Purpose::Round { tip, extent } = purpose else { return false };
         // A proof that the plan no longer asks for, as before a screen, costs too many headers.
@@ -36,13 +44,97 @@ pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
             && plan.queries.get(&tip).is_some_and(|query| query.extent < Some(ProofExtent::Prefetch))
             && state.evidence().get_tip(tip).proof().is_none()
             && (extent == Some(ProofExtent::Prefetch) || !has_passed_screen(state.evidence().get_tip(tip)));
-        is_withdrawn || is_duplicate || is_redundant(state, id, tip)
+        // A sync that waits for its ticket sends nothing to the machines that have lured it.
+        let is_abandoned = state.is_queued()
+            && state.entries.is_rejected(state.table.entries()[&id].endpoint)
+            && !state.is_disputed(tip);
+        is_withdrawn || is_duplicate || is_abandoned || is_redundant(state, id, tip)
     });
     let mut queries: Vec<_> = plan.queries.iter().collect();
     queries.sort_by_key(|(tip, _)| {
         (state.get_service(**tip), Reverse(state.evidence().get_tip(**tip).block().work))
     });
     queries.into_iter().for_each(|(tip, query)| open_tip_rounds(state, plan, *tip, query));
+}
+
+/// Passes the rounds that `plan` needs to `scheduler`. Returns whether one lacks a machine until the sync has an entry.
+pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan: &Plan) -> bool {
+    let mut needs_entry = false;
+    for (&tip, query) in &plan.queries {
+        let rounds = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip));
+        // The stalls of a majority would change nothing, and full attempts would add to an overload.
+        let (timed_ids, other_ids): (Vec<_>, Vec<_>) = rounds.map(|(id, ..)| id).partition(|id| {
+            let entry = &state.table.entries()[id];
+            state.table.prefers_stream(entry)
+                || state.is_flooded()
+                || (is_claimant(state, entry.endpoint, tip)
+                    && state.has_quorum()
+                    && state.is_minority_tip(tip))
+        });
+        for id in &timed_ids {
+            let is_slow = state.get_machine(state.table.entries()[id].endpoint).is_slow;
+            scheduler.serve_requests(
+                state,
+                Need::new(&[*id], if is_slow { Priority::Overdue } else { Priority::Timed }),
+            );
+        }
+        scheduler.serve_requests(state, Need::new(&other_ids, Priority::Normal));
+        for id in other_ids.iter().filter(|id| state.is_in_flight(**id)) {
+            scheduler.wake_at(state.find_loss_time(*id));
+        }
+        scheduler.is_due(state.verifier.timeouts(), find_hedge_time(state, tip));
+        let has_questions = query.extent.is_some()
+            || query.round.needs_ancestry
+            || !query.round.heights.is_empty()
+            || !query.round.prefix_sizes.is_empty()
+            || !state.evidence().get_tip(tip).unanswered_points().is_empty();
+        needs_entry |= has_questions
+            && state.is_queued()
+            && !state.is_disputed(tip)
+            && !timed_ids.iter().chain(&other_ids).any(|id| state.is_in_flight(*id));
+    }
+    needs_entry
+}
+
+fn is_claimant(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> bool {
+    state.evidence().list_claims(tip).any(|claim| claim.peer.0 == endpoint.peer)
+}
+
+/// Returns whether `entry`, which has not claimed `tip`, is worth a round about it.
+fn may_serve_tip(state: &SyncState, entry: Endpoint, tip: TipIndex) -> bool {
+    let mut failure_times = state.get_machine(entry).unserved_tips.iter().filter(|(other, _)| *other == tip);
+    let has_round = state
+        .list_requests()
+        .any(|(_, other, purpose)| other.endpoint == entry && is_round_for(purpose, tip));
+    state.table.get_machine(entry).greeting.is_some_and(|greeting| !greeting.is_catching_up)
+        && !has_round
+        && !is_claimant(state, entry, tip)
+        && !state.is_refuted(entry)
+        && failure_times.all(|(_, time)| *time + BLOCK_RELAY_DURATION <= state.now())
+        && !state.is_disputed(tip)
+}
+
+/// Ends the rounds that an entry cannot serve. Nothing could come of their timeouts.
+fn cancel_failed_entry_rounds(state: &mut SyncState) {
+    let failed = state.list_requests().filter_map(|(id, entry, purpose)| match purpose {
+        Purpose::Round { tip, .. }
+            if entry.has_failed()
+                && state.table.get_machine(entry.endpoint).greeting.is_some()
+                && !is_claimant(state, entry.endpoint, tip) =>
+        {
+            Some((id, entry.endpoint, tip))
+        }
+        _ => None,
+    });
+    for (id, endpoint, tip) in failed.collect::<Vec<_>>() {
+        state.cancel_requests(|_, other, _| other == id);
+        let (now, unserved_tips) =
+            (state.now(), &mut state.machines.entry(endpoint).or_default().unserved_tips);
+        if unserved_tips.iter().any(|(other, _)| *other == tip) {
+            state.entries.reject_entry(endpoint);
+        }
+        unserved_tips.push((tip, now));
+    }
 }
 
 /// Returns whether the download `id` still asks for headers that have arrived meanwhile, for its tip or a related one.
@@ -110,16 +202,19 @@ fn has_timely_request(
     let mut requests =
         state.list_requests().filter(|(_, entry, purpose)| is_selected(entry.endpoint, *purpose));
     requests.any(|(id, entry, purpose)| {
+        // On a loaded network a lost round is first repeated, because no other machine has admitted the sync.
         let is_lost = entry.flight_count > 0
             && entry.uses_datagrams
             && entry.progress_at.is_none()
             && !entry.has_connection()
-            && !is_in_flight(state, id);
+            && !state.is_loaded
+            && !state.is_in_flight(id);
+        let is_deferred = !entry.is_sent() && state.find_loss_time(id) <= state.now();
         // Nothing carries such a round any further, so it would never be overdue.
         let is_abandoned = entry.has_datagram_failure
             && entry.first_attempt_at.is_none()
             && matches!(purpose, Purpose::Round { tip, .. } if !plan.queries.contains_key(&tip));
-        !is_lost && !is_abandoned && !state.is_overdue(entry, purpose)
+        !is_lost && !is_deferred && !is_abandoned && !state.is_overdue(entry, purpose)
     })
 }
 
@@ -131,17 +226,36 @@ fn count_refuted_claimants(evidence: &Evidence, tip: TipIndex) -> usize {
     evidence.claims().iter().filter(|claim| claim.tip == tip).count() - evidence.list_claims(tip).count()
 }
 
+/// Returns the time until which the rounds about the majority's `tip` may still be answered. A busy node's share of that doubles with
+/// each round. An audit is too costly to repeat without one.
+fn find_hedge_time(state: &SyncState, tip: TipIndex) -> Duration {
+    let rounds = state.list_requests().filter(|(_, entry, purpose)| {
+        is_round_for(*purpose, tip) && entry.is_sent() && !entry.has_datagram_failure && !entry.has_failed()
+    });
+    let (count, is_audit) =
+        (rounds.clone().count(), !state.evidence().get_tip(tip).unanswered_points().is_empty());
+    let factor = match state.suspects_impostors(count) {
+        true if rounds.clone().all(|(_, entry, _)| !entry.has_partial_body()) => return Duration::ZERO,
+        true => 0,
+        false => (1 << ((count + usize::from(is_audit)).min(5) + 2 * usize::from(state.is_loaded))) / 4,
+    };
+    let Some((id, entry, _)) = rounds.last() else { return Duration::ZERO };
+    let queue_delay = if entry.progress_at.is_none() { NODE_QUEUE_TIMEOUT * factor } else { Duration::ZERO };
+    let start_time = entry.resent_at.filter(|_| entry.flight_count > 1 && !entry.has_partial_body());
+    start_time
+        .map_or(state.find_loss_time(id), |time| time + state.table.get_retransmission_timeout())
+        .saturating_add(queue_delay)
+}
+
 /// Returns the machines to ask about `tip` now: none while one is on time, one at first, and for each that has
 /// been slow or wrong two, or six if the round is small.
 fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: bool) -> Vec<Endpoint> {
     // The majority may be overloaded, and its stalls would change nothing.
-    let may_be_busy = state.has_datagram_answer() && state.may_be_overloaded(tip);
-    let mut open_rounds = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip));
-    let open_count = open_rounds.clone().count();
+    let may_be_busy = state.starts_with_hello() && !state.is_minority_tip(tip);
+    let open_count = state.list_rounds().filter(|round| round.tip == tip).count();
     let is_hedge = open_count > 0;
     if has_timely_request(state, plan, |_, purpose| is_round_for(purpose, tip))
-        || (may_be_busy
-            && open_rounds.any(|(id, entry, _)| !entry.has_datagram_failure && is_in_flight(state, id)))
+        || (may_be_busy && state.now() < find_hedge_time(state, tip))
     {
         return Vec::new();
     }
@@ -173,16 +287,26 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
         (!claim.is_late || rounds.clone().filter(is_counted).count() < OPEN_ROUND_LIMIT)
             && !rounds.any(|(.., purpose)| is_round_for(purpose, tip))
     });
+    let entries = state.list_entries().filter(|entry| {
+        machines.iter().all(|(_, endpoint)| endpoint != entry) && may_serve_tip(state, *entry, tip)
+    });
+    let entries = Vec::from_iter(entries.map(|entry| (None, entry)));
+    let mut machines =
+        Vec::from_iter(machines.into_iter().map(|(claim, endpoint)| (Some(claim), endpoint)).chain(entries));
+    // Each machine of a loaded network would only add a ticket.
+    if state.is_queued() && !state.is_disputed(tip) {
+        machines.retain(|(_, endpoint)| state.has_room(*endpoint));
+    }
     machines.sort_by_key(|(claim, endpoint)| {
         let machine = state.get_machine(*endpoint);
         (
-            !(state.reuses_connection(*endpoint) && state.has_datagram_answer()),
-            state.is_congested && !state.table.has_cookie(*endpoint),
+            !(state.table.has_idle_connection(*endpoint) && state.has_datagram_answer()),
             machine.is_slow,
-            state.is_congested_machine(*endpoint),
+            !state.has_room(*endpoint),
             !state.is_source(*endpoint),
             machine.answered_rounds.is_empty(),
-            Some(endpoint.replica) != claim.replica,
+            claim.is_none_or(|claim| Some(endpoint.replica) != claim.replica),
+            claim.is_none(),
             // Hostile peers can always claim first, so later choices follow the random draw.
             is_hedge.then_some(endpoint.peer),
         )
@@ -204,10 +328,11 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
 
 fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Query) {
     // Proofs share most of their headers, so one is downloaded at a time.
-    let is_downloading = has_timely_request(state, plan, |_, purpose| match purpose {
-        Purpose::Round { extent, .. } => extent >= Some(ProofExtent::Prefetch),
-        _ => purpose == Purpose::Claim(ClaimKind::FirstWithUpdate),
-    });
+    let is_downloading = find_prefetching_tip(state, plan).is_some()
+        || has_timely_request(state, plan, |_, purpose| match purpose {
+            Purpose::Round { extent, .. } => extent >= Some(ProofExtent::Prefetch),
+            _ => purpose == Purpose::Claim(ClaimKind::FirstWithUpdate),
+        });
     let extent = query.extent.filter(|extent| !is_downloading || *extent <= ProofExtent::Suffix);
     if let Some(challenge) = find_challenge(state.evidence(), tip) {
         for endpoint in select_machines(state, plan, tip, false) {
@@ -288,6 +413,11 @@ fn find_shared_height(evidence: &Evidence, tip: TipIndex) -> u64 {
     heights.chain(evidence.get_stored_height()).max().unwrap_or(0).min(evidence.get_tip(tip).block().height)
 }
 
+/// A forger's long proof would leave too little of the budget for the honest one, so it waits for its screen.
+pub(super) fn get_header_limit(evidence: &Evidence, tip: TipIndex, extent: ProofExtent) -> u16 {
+    if extent == ProofExtent::Prefetch { count_usual_headers(evidence, tip) as u16 } else { u16::MAX }
+}
+
 /// A machine is asked first for the headers above the shared height, which a node has cached as an update. If the
 /// merge fails, after a deep reorg for example, it is asked for more, and then for all.
 fn select_proof_range(
@@ -301,9 +431,7 @@ fn select_proof_range(
         (consensus.parameters(), tip.walk().headers(), find_shared_height(evidence, index));
     let (after_height, suffix_length) = (consensus.get_stable_height(shared_height), parameters.k as u16 + 1);
     let before_height = headers.last().map_or(u64::MAX, |oldest| oldest.header.height);
-    // A forger's long proof would leave too little of the budget for the honest one, so it waits for its screen.
-    let whole_limit =
-        if extent == ProofExtent::Prefetch { count_usual_headers(evidence, index) as u16 } else { u16::MAX };
+    let whole_limit = get_header_limit(evidence, index, extent);
     let (after_height, header_limit) = match (extent, download_count) {
         (ProofExtent::Suffix, _) => (0, suffix_length),
         (ProofExtent::Extension(header_count), _) => (0, header_count),

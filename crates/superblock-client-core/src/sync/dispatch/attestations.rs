@@ -1,0 +1,197 @@
+//! Which entries are asked for attestations. No timeout of these requests counts against anyone, and the verifier validates
+//! each attestation.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use superblock_verifier::{Endpoint, PeerIndex, RequestId};
+use superblock_wire::{Request, Response, datagram::Nonce, decode};
+
+use super::state::SyncState;
+use crate::{
+    requests::{Carrier, Part, PlainRequest},
+    scheduler::{Need, Priority, Scheduler},
+};
+
+/// The machines of the first hedges. Once all have had their time, a missing attestation no longer delays the draw.
+const FIRST_HEDGE_SIZES: [usize; 3] = [1, 3, 4];
+/// Each later hedge has two, and follows a delay that doubles up to this many times.
+const MAXIMUM_BACKOFF_EXPONENT: usize = 4;
+/// The entries that are asked for a newer list.
+const LIST_SOURCE_COUNT: usize = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct AttestationFetch {
+    requests: Vec<(RequestId, Nonce)>,
+    asked_machines: BTreeSet<Endpoint>,
+    hedge_count: usize,
+    has_reply: bool,
+    /// The hello replies and tickets before the last hedge.
+    status_count: usize,
+    /// The link times of the first request and of the earliest next hedge.
+    started_at: Option<Duration>,
+    backoff_end: Duration,
+}
+
+/// Returns the time that a request gets beyond its retransmission timeout: 200 ms by default, and more behind a proxy.
+fn get_service_time(state: &SyncState) -> Duration {
+    (state.evidence().policy().claim_timeout / 20).clamp(Duration::from_millis(1), Duration::from_secs(60))
+}
+
+impl SyncState {
+    fn is_marked(&self, endpoint: Endpoint) -> bool {
+        endpoint.peer < self.evidence().peers().len() && self.evidence().is_marked(PeerIndex(endpoint.peer))
+    }
+
+    /// Leaves the marked peers out of the draw, and stops using them as entries.
+    pub(super) fn apply_marks(&mut self) {
+        self.verifier.exclude_marked_peers();
+        for entry in Vec::from_iter(self.list_entries().filter(|entry| self.is_marked(*entry))) {
+            self.entries.reject_entry(entry);
+        }
+        let further_count = self.evidence().policy().peer_count - self.options.peer_count;
+        if self.options.direct_peer_count >= self.options.peer_count {
+            self.options.direct_peer_count = self.options.direct_peer_count.saturating_add(further_count);
+        }
+        self.options.peer_count += further_count;
+    }
+
+    /// Returns the machines to ask for a newer list: an entry, and further ones.
+    pub(super) fn select_list_sources(&self) -> Vec<Endpoint> {
+        let entry = self.list_entries().find(|entry| !self.is_marked(*entry));
+        let is_further = |endpoint: Endpoint| {
+            !self.is_marked(endpoint) && entry.is_none_or(|entry| entry.peer != endpoint.peer)
+        };
+        let sources = entry.into_iter().chain(self.entries.list_candidates(LIST_SOURCE_COUNT, is_further));
+        sources.take(LIST_SOURCE_COUNT).collect()
+    }
+}
+
+impl AttestationFetch {
+    /// Passes the answers to the verifier. Returns whether there was one.
+    pub(super) fn add_replies(&mut self, state: &mut SyncState) -> bool {
+        let mut has_reply = false;
+        for (id, nonce) in self
+            .requests
+            .extract_if(.., |(id, _)| !state.table.entries().contains_key(id))
+            .collect::<Vec<_>>()
+        {
+            let relayed = match state.table.take_plain_reply(id) {
+                Some((Carrier::Datagram, body)) => decode(&body).ok(),
+                Some((Carrier::Stream, message)) => match decode(&message) {
+                    Ok(Response::Attestations(relayed)) => Some(relayed),
+                    _ => None,
+                },
+                None => None,
+            };
+            has_reply |= relayed.inspect(|relayed| state.verifier.add_attestations(nonce, relayed)).is_some();
+        }
+        self.has_reply |= has_reply;
+        has_reply
+    }
+
+    /// Returns whether the draw is due. A draw without the marks can cost the whole sync, so until `latest_time` it waits for
+    /// the first hedges, and for one reply.
+    pub(super) fn has_finished(
+        &mut self,
+        state: &SyncState,
+        scheduler: &mut Scheduler,
+        latest_time: Duration,
+    ) -> bool {
+        let (evidence, timeouts) = (state.evidence(), state.verifier.timeouts());
+        let duration =
+            (evidence.policy().claim_timeout / 2).max(4 * timeouts.round_trip().unwrap_or_default());
+        let limit = self.started_at.get_or_insert(state.now()).saturating_add(duration);
+        let late_times = self
+            .requests
+            .iter()
+            .map(|(id, _)| scheduler.find_late_time(&state.table, timeouts, *id, get_service_time(state)));
+        let late_time = late_times.max().unwrap_or_default();
+        let end_time = match self.has_reply && self.hedge_count >= FIRST_HEDGE_SIZES.len() {
+            true if evidence.is_attested() || self.requests.is_empty() => late_time,
+            true => late_time.max(limit),
+            false => Duration::MAX,
+        };
+        !evidence.lacks_attestations() || scheduler.is_due(timeouts, end_time.min(limit.max(latest_time)))
+    }
+
+    /// Stops using the entries that have ignored their requests, unless the sync needs their admission.
+    pub(super) fn reject_silent_entries(&self, state: &mut SyncState) {
+        for (id, _) in self
+            .requests
+            .iter()
+            .filter(|(id, _)| !state.is_loaded && !state.is_in_flight(*id))
+            .collect::<Vec<_>>()
+        {
+            state.entries.reject_entry(state.table.entries()[id].endpoint);
+        }
+    }
+
+    /// Sends what is due. Returns false if the sync needs an entry first.
+    pub(super) fn send_requests(&mut self, state: &mut SyncState, scheduler: &mut Scheduler) -> bool {
+        let expiry_time =
+            state.now().saturating_sub(state.evidence().policy().claim_timeout.saturating_mul(3));
+        for (id, _) in self.requests.clone() {
+            let entry = state.table.entries().get(&id);
+            let is_waiting = state.table.get_due_time(state.verifier.timeouts(), id).is_some();
+            if entry
+                .is_some_and(|entry| entry.has_failed() || (entry.pending_since < expiry_time && !is_waiting))
+            {
+                state.table.cancel(&mut state.verifier, id);
+            }
+        }
+        self.add_replies(state);
+        let has_entry = state.list_entries().next().is_some() || (state.has_answer() && !state.is_queued());
+        let is_due = has_entry && scheduler.is_due(state.verifier.timeouts(), self.backoff_end);
+        let candidates = if is_due { self.select_machines(state) } else { Vec::new() };
+        let ids = Vec::from_iter(self.requests.iter().map(|(id, _)| *id));
+        let priority = if self.hedge_count == 0 { Priority::Normal } else { Priority::Fallback };
+        let need =
+            Need { requests: &ids, candidates: &candidates, priority, service_time: get_service_time(state) };
+        scheduler.serve_need(state, need, |state, endpoint| self.open_request(state, endpoint));
+        if self.requests.len() > ids.len() {
+            (self.hedge_count, self.status_count) = (self.hedge_count + 1, state.table.status_count());
+            if let Some(exponent) =
+                self.hedge_count.checked_sub(FIRST_HEDGE_SIZES.len()).filter(|_| self.has_reply)
+            {
+                self.backoff_end =
+                    state.now() + 2 * need.service_time * (1 << exponent.min(MAXIMUM_BACKOFF_EXPONENT));
+            }
+        }
+        has_entry
+    }
+
+    /// Returns an entry that has not been asked, or else the next unmarked machines.
+    fn select_machines(&self, state: &SyncState) -> Vec<Endpoint> {
+        if let Some(entry) = state.list_entries().find(|_| self.hedge_count == 0) {
+            return vec![entry];
+        }
+        // Silence of all machines may be due to the link.
+        let is_silent = self.hedge_count > 1 && state.table.status_count() == self.status_count;
+        let count = if state.is_loaded || is_silent {
+            1
+        } else {
+            FIRST_HEDGE_SIZES.get(self.hedge_count).copied().unwrap_or(2)
+        };
+        let is_idle =
+            |endpoint| self.requests.iter().all(|(id, _)| state.table.entries()[id].endpoint != endpoint);
+        let is_eligible = |endpoint| is_idle(endpoint) && !state.is_marked(endpoint);
+        let machines = state.entries.list_candidates(count, |endpoint| {
+            is_eligible(endpoint) && !self.asked_machines.contains(&endpoint)
+        });
+        if machines.is_empty() { state.entries.list_candidates(count, is_eligible) } else { machines }
+    }
+
+    fn open_request(&mut self, state: &mut SyncState, endpoint: Endpoint) -> RequestId {
+        state.entries.record_choice(endpoint);
+        self.asked_machines.insert(endpoint);
+        let request = state.verifier.create_attestation_request();
+        let (nonce, part) = (request.nonce, Some((Default::default(), Part::Attest(request.clone()))));
+        let (request, uses_datagrams) = (
+            PlainRequest::Data { message: Some(Request::Attest(request)), part },
+            state.evidence().policy().uses_datagrams,
+        );
+        let id = state.table.insert_plain(state.verifier.timeouts_mut(), endpoint, request, uses_datagrams);
+        self.requests.push((id, nonce));
+        id
+    }
+}

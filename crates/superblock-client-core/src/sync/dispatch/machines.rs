@@ -1,0 +1,358 @@
+//! How each machine has answered in this sync. That guides the plan and the choice of machines, and never a timeout.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use superblock_verifier::{
+    ATTEMPT_DATAGRAM_COUNT, ClaimRecord, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex,
+    WIDE_SAMPLE_SIZE, Window,
+};
+
+use super::state::{Purpose, SyncState};
+use crate::{
+    requests::Entry,
+    scheduler::{BUSY_DELAY, SHORT_WAIT},
+    sync::{
+        Transport,
+        plan::{ProofExtent, may_extend},
+    },
+};
+
+/// With more unanswered rounds about one tip than this, an overload is likelier than that all their peers are hostile.
+const PROMPT_HEDGE_LIMIT: usize = 3;
+
+/// The round-trip time that is assumed before any answer, and at least behind a proxy.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_secs(1);
+pub(super) const PROXY_ROUND_TRIP: Duration = Duration::from_millis(2500);
+
+/// Once unrequested bytes have stopped the clock for this long without a prompt answer, more peers are asked.
+const UNANSWERED_FLOOD_DURATION: Duration = Duration::from_secs(2);
+
+/// How the claimants of a tip serve it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::sync) enum Service {
+    Prompt,
+    /// All their machines have been slow. Lighter tips are examined meanwhile.
+    Slow,
+    /// Supporters can overrule it.
+    Stalled,
+}
+
+/// An unanswered round.
+pub(in crate::sync) struct OpenRound {
+    pub(in crate::sync) id: RequestId,
+    pub(in crate::sync) tip: TipIndex,
+    pub(in crate::sync) extent: Option<ProofExtent>,
+    /// Whether it is not overdue, and has had no unusable reply.
+    pub(in crate::sync) is_timely: bool,
+    /// The time from which it can time out at the earliest.
+    pub(in crate::sync) first_attempt_at: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub(in crate::sync) struct MachineStatus {
+    /// Whether a request to it has been overdue.
+    pub(in crate::sync) is_overdue: bool,
+    /// Whether that was a round, or a claim whose delay lost datagrams do not explain.
+    pub(in crate::sync) is_slow: bool,
+    /// The longest time for which one has been open after its first connection attempt.
+    pub(super) longest_delay: Duration,
+    /// The latest request for its claim, and the time at which that was opened.
+    pub(in crate::sync) claim_request: Option<(RequestId, Duration)>,
+    /// The number of times that it has been asked again for its known tips.
+    pub(in crate::sync) known_tip_refresh_count: u32,
+    pub(super) answered_rounds: Vec<(TipIndex, Option<ProofExtent>)>,
+    /// The time of the last of those.
+    pub(in crate::sync) answered_at: Duration,
+    /// The times at which it has lacked a tip that it had not claimed.
+    pub(super) unserved_tips: Vec<(TipIndex, Duration)>,
+    pub(super) last_error: Option<String>,
+}
+
+impl SyncState {
+    pub(in crate::sync) fn get_machine(&self, endpoint: Endpoint) -> &MachineStatus {
+        static UNUSED: MachineStatus = MachineStatus {
+            is_overdue: false,
+            is_slow: false,
+            longest_delay: Duration::ZERO,
+            claim_request: None,
+            known_tip_refresh_count: 0,
+            answered_rounds: Vec::new(),
+            answered_at: Duration::ZERO,
+            unserved_tips: Vec::new(),
+            last_error: None,
+        };
+        self.machines.get(&endpoint).unwrap_or(&UNUSED)
+    }
+
+    pub(in crate::sync) fn list_machines(
+        &self,
+        PeerIndex(peer): PeerIndex,
+    ) -> impl Iterator<Item = Endpoint> + use<> {
+        (0..self.evidence().peers()[peer].windows.len()).map(move |replica| Endpoint { peer, replica })
+    }
+
+    /// Returns whether `endpoint` can be asked for data now, with no further round trip or by its admission.
+    pub(super) fn is_source(&self, endpoint: Endpoint) -> bool {
+        let is_entry = self.table.get_machine(endpoint).greeting.is_some();
+        (is_entry || self.table.has_cookie(endpoint) || self.table.has_idle_connection(endpoint))
+            && !self.is_waiting(endpoint)
+            && !self.entries.is_rejected(endpoint)
+            && !self.is_refuted(endpoint)
+    }
+
+    /// Returns whether `endpoint` is a source that has admitted the sync, or is not busy.
+    pub(super) fn has_room(&self, endpoint: Endpoint) -> bool {
+        let machine = self.table.get_machine(endpoint);
+        self.is_source(endpoint) && (machine.greeting.is_some() || !machine.is_busy)
+    }
+
+    pub(super) fn is_waiting(&self, endpoint: Endpoint) -> bool {
+        self.table.get_machine(endpoint).get_due_time(self.clock().elapsed()).is_some()
+    }
+
+    pub(super) fn is_refuted(&self, endpoint: Endpoint) -> bool {
+        self.evidence().peers().get(endpoint.peer).is_some_and(|peer| peer.wrong_reply.is_some())
+    }
+
+    /// Returns whether fewer than half of the peers that have answered are on the chain of `tip`, as far as their claims show.
+    pub(super) fn is_disputed(&self, tip: TipIndex) -> bool {
+        let evidence = self.evidence();
+        let is_near = |claim: &&ClaimRecord| {
+            claim.tip == tip
+                || evidence.is_recent_ancestor(tip, claim.tip)
+                || evidence.is_recent_ancestor(claim.tip, tip)
+        };
+        let count_peers = |claims: &mut dyn Iterator<Item = &ClaimRecord>| {
+            BTreeSet::from_iter(claims.map(|claim| claim.peer)).len()
+        };
+        2 * count_peers(&mut evidence.list_valid_claims().filter(is_near))
+            < count_peers(&mut evidence.list_valid_claims())
+    }
+
+    /// Returns whether a quarter of the machines that have answered are busy and have no disputed tip, and at most two thirds of
+    /// a draw have said that they are not busy.
+    fn has_load_report(&self) -> bool {
+        let (evidence, machines) = (self.evidence(), self.table.machines().iter());
+        let busy_machines = machines.clone().filter(|(endpoint, machine)| {
+            let mut claims = evidence.list_peer_claims(PeerIndex(endpoint.peer));
+            machine.is_busy && claims.next().is_none_or(|claim| !self.is_disputed(claim.tip))
+        });
+        let idle_count =
+            machines.filter(|(_, machine)| !machine.is_busy && machine.answered_at.is_some()).count();
+        let draw_size = evidence.list_drawn_peers().count().max(self.options.peer_count);
+        idle_count.max(1) <= 3 * busy_machines.count() && 3 * idle_count <= draw_size.saturating_mul(2)
+    }
+
+    /// Returns the time from which the open request `id` counts as lost, or as deferred for long.
+    pub(super) fn find_loss_time(&self, id: RequestId) -> Duration {
+        self.table.find_late_time(self.verifier.timeouts(), id, Duration::ZERO)
+    }
+
+    /// Returns whether `id` is open, and has been sent too recently to count as lost.
+    pub(super) fn is_in_flight(&self, id: RequestId) -> bool {
+        self.table
+            .entries()
+            .get(&id)
+            .is_some_and(|entry| entry.is_sent() && self.now() < self.find_loss_time(id))
+    }
+
+    /// Returns whether the first transmission of a request for a claim is in flight.
+    pub(in crate::sync) fn is_claim_imminent(&self) -> bool {
+        self.list_requests().any(|(id, entry, purpose)| {
+            matches!(purpose, Purpose::Claim(_)) && entry.flight_count <= 1 && self.is_in_flight(id)
+        })
+    }
+
+    /// Returns the open rounds, the oldest first.
+    pub(in crate::sync) fn list_rounds(&self) -> impl Iterator<Item = OpenRound> {
+        self.list_requests().filter_map(|(id, entry, purpose)| {
+            let Purpose::Round { tip, extent } = purpose else { return None };
+            let is_timely = !entry.has_datagram_failure && !self.is_overdue(entry, purpose);
+            Some(OpenRound { id, tip, extent, is_timely, first_attempt_at: entry.first_attempt_at })
+        })
+    }
+
+    pub(in crate::sync) fn has_overdue_request(&self) -> bool {
+        self.list_requests().any(|(_, entry, purpose)| self.is_overdue(entry, purpose))
+    }
+
+    /// Returns whether a machine of `peer` has given tickets instead of data for as long as a round's timeout.
+    pub(super) fn has_lasting_wait(&self, peer: PeerIndex) -> bool {
+        let latest_start = self.clock().elapsed().checked_sub(self.evidence().policy().request_timeout);
+        self.list_machines(peer).any(|endpoint| {
+            self.table.get_machine(endpoint).queued_at.is_some_and(|time| Some(time) <= latest_start)
+        })
+    }
+
+    /// Returns whether half of a widened sample is known not to serve `tip`. A stall of any other tip could not let
+    /// supporters overrule it. Unheard peers count for `tip`, because under overload the hostile ones are heard first.
+    pub(super) fn is_minority_tip(&self, tip: TipIndex) -> bool {
+        *self
+            .minority_cache
+            .lock()
+            .expect("no holder of the lock can panic")
+            .entry(tip)
+            .or_insert_with(|| self.has_minority_support(tip))
+    }
+
+    fn has_minority_support(&self, tip: TipIndex) -> bool {
+        let evidence = self.evidence();
+        // Many claims share few tips, and each comparison of two tips reads all claims.
+        let (mut is_serving, mut results) =
+            (vec![false; evidence.peers().len()], BTreeMap::from([(tip, true)]));
+        for claim in evidence.list_valid_claims() {
+            is_serving[claim.peer.0] |=
+                *results.entry(claim.tip).or_insert_with(|| evidence.is_recent_ancestor(tip, claim.tip));
+        }
+        // Peers that have the blocks before `tip`, and serve no data either, are as busy as its claimants.
+        if self.machines.values().all(|machine| machine.answered_rounds.is_empty()) {
+            for claim in evidence.list_valid_claims().filter(|claim| may_extend(evidence, tip, claim.tip)) {
+                is_serving[claim.peer.0] |= self.is_slow(claim.peer)
+                    && !evidence.list_claims(claim.tip).all(|other| other.peer == claim.peer);
+            }
+        }
+        let others = evidence.list_drawn_peers().filter(|(index, peer)| {
+            let is_resolved =
+                peer.has_answered() || peer.is_skipped() || !peer.windows.contains(&Window::Open);
+            peer.wrong_reply.is_some() || (is_resolved && !is_serving[index.0])
+        });
+        2 * others.count() >= evidence.count_eligible_peers().min(WIDE_SAMPLE_SIZE)
+    }
+
+    /// Returns whether the next rounds about a tip are hedged in pairs and without a queue delay. No monitor can mark a peer that claims
+    /// the right tip and withholds its data, and the nodes of an attested sync would report an overload.
+    pub(super) fn suspects_impostors(&self, waiting_round_count: usize) -> bool {
+        self.evidence().is_attested() && !self.is_loaded && waiting_round_count <= PROMPT_HEDGE_LIMIT
+    }
+
+    pub(in crate::sync) fn is_flooded(&self) -> bool {
+        self.clock().refundable_duration() >= UNANSWERED_FLOOD_DURATION
+    }
+
+    /// Returns the times by which the open windows would close, had no late connect restarted their timers.
+    fn list_usual_window_ends(&self) -> impl Iterator<Item = Duration> {
+        self.list_requests().filter_map(|(id, entry, purpose)| {
+            let is_awaited = matches!(purpose, Purpose::Claim(_))
+                && entry.failed_attempt_count == 0
+                && !self.evidence().peers()[entry.endpoint.peer].has_answered()
+                && !self.verifier.timeouts().has_expired(id);
+            let end = entry.first_attempt_at?.saturating_add(self.evidence().policy().claim_timeout);
+            is_awaited.then_some(end)
+        })
+    }
+
+    pub(in crate::sync) fn has_prolonged_window(&self) -> bool {
+        self.list_usual_window_ends().any(|time| time <= self.now()) && self.evidence().check_quorum().is_ok()
+    }
+
+    pub(in crate::sync) fn is_slow(&self, peer: PeerIndex) -> bool {
+        self.list_machines(peer).all(|endpoint| self.get_machine(endpoint).is_slow)
+    }
+
+    fn has_overdue_round(&self, peer: PeerIndex) -> bool {
+        self.list_requests().any(|(_, entry, purpose)| {
+            entry.endpoint.peer == peer.0
+                && matches!(purpose, Purpose::Round { .. })
+                && self.is_overdue(entry, purpose)
+        })
+    }
+
+    /// Returns the best service of the claimants of `tip`.
+    pub(in crate::sync) fn get_service(&self, tip: TipIndex) -> Service {
+        let services = self.evidence().list_claims(tip).map(|claim| match claim.state {
+            _ if !self.is_slow(claim.peer) => Service::Prompt,
+            // It never times out, but a sync stops waiting for it.
+            ClaimState::Standing if !self.is_loaded && self.has_lasting_wait(claim.peer) => Service::Stalled,
+            ClaimState::Standing => Service::Slow,
+            // A late claim that has lost its timeouts is still examined for as long as it is served promptly.
+            _ if !self.evidence().has_expired(claim) && !self.has_overdue_round(claim.peer) => {
+                Service::Prompt
+            }
+            ClaimState::Stalled { .. } => Service::Stalled,
+        });
+        services.min().unwrap_or(Service::Stalled)
+    }
+
+    /// Returns the wait for a request, its connect included, before others are asked too.
+    pub(super) fn get_hedge_delay(&self) -> Duration {
+        let minimum =
+            if self.options.transport == Transport::Proxy { PROXY_ROUND_TRIP } else { Duration::ZERO };
+        let round_trip = self.verifier.timeouts().round_trip().unwrap_or(INITIAL_ROUND_TRIP).max(minimum);
+        self.options.hedge_delay.max(4 * round_trip)
+    }
+
+    /// Returns the time from which `entry` is overdue. On a loaded network, one that the scheduler holds back never is.
+    fn find_overdue_time(&self, entry: &Entry, purpose: Purpose) -> Option<Duration> {
+        let delay = self.get_hedge_delay();
+        match purpose {
+            Purpose::Probe | Purpose::LinkProbe | Purpose::Relay => None,
+            _ if entry.failed_attempt_count > 0 => Some(Duration::ZERO),
+            Purpose::Claim(_) => match entry.first_attempt_at {
+                Some(time) if entry.flight_count >= ATTEMPT_DATAGRAM_COUNT && self.has_datagram_answer() => {
+                    Some(time)
+                }
+                Some(time) => Some(time.saturating_add(delay).saturating_add(delay / 2)),
+                None => Some(
+                    entry
+                        .first_sent_at?
+                        .saturating_add(self.evidence().policy().claim_timeout.saturating_mul(3)),
+                ),
+            },
+            // On a loaded network, only the claimants of a disputed tip are suspected for their tickets or for one loss.
+            Purpose::Round { tip, .. } if (self.is_loaded || entry.is_deferred) && !self.is_disputed(tip) => {
+                let time = if entry.is_deferred {
+                    entry.resent_at
+                } else {
+                    self.find_prefetch_time(entry).or(entry.first_sent_at)
+                };
+                Some(time?.saturating_add(delay).saturating_add(2 * BUSY_DELAY))
+            }
+            Purpose::Round { .. } if entry.is_deferred => {
+                Some(entry.first_sent_at?.saturating_add(delay.max(SHORT_WAIT)))
+            }
+            Purpose::Round { .. } if entry.has_datagram_failure && entry.flight_count == 1 => {
+                Some(entry.first_attempt_at?.saturating_add(delay))
+            }
+            Purpose::Round { .. } => Some(entry.pending_since.saturating_add(delay)),
+        }
+    }
+
+    pub(super) fn is_overdue(&self, entry: &Entry, purpose: Purpose) -> bool {
+        self.find_overdue_time(entry, purpose).is_some_and(|time| time <= self.now())
+    }
+
+    /// Returns the next time at which a request is overdue or expires.
+    pub(super) fn find_next_change(&self) -> Duration {
+        let times = self.list_requests().filter_map(|(_, entry, purpose)| {
+            self.find_overdue_time(entry, purpose)
+                .filter(|time| *time > self.now() || !self.get_machine(entry.endpoint).is_overdue)
+        });
+        let window_ends = self.list_usual_window_ends().filter(|time| *time > self.now());
+        times.chain(window_ends).chain(self.verifier.find_next_expiry()).min().unwrap_or(Duration::MAX)
+    }
+
+    /// Records the delays of the open requests.
+    pub(in crate::sync) fn update_machines(&mut self) {
+        (self.minority_cache, self.is_loaded) = (Default::default(), self.has_load_report());
+        let overdue = self.list_requests().filter(|(_, entry, purpose)| self.is_overdue(entry, *purpose));
+        let delays = overdue.map(|(_, entry, purpose)| {
+            let delay = entry.first_attempt_at.map_or(Duration::ZERO, |time| self.now().saturating_sub(time));
+            (
+                entry.endpoint,
+                delay,
+                matches!(purpose, Purpose::Round { .. }) || delay >= self.get_hedge_delay() / 2,
+            )
+        });
+        for (endpoint, delay, is_slow) in delays.collect::<Vec<_>>() {
+            let machine = self.machines.entry(endpoint).or_default();
+            (machine.is_overdue, machine.is_slow) = (true, machine.is_slow || is_slow);
+            machine.longest_delay = machine.longest_delay.max(delay);
+            if is_slow && !self.is_waiting(endpoint) {
+                self.entries.reject_entry(endpoint);
+            }
+        }
+    }
+}

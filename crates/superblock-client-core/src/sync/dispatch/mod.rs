@@ -1,0 +1,240 @@
+//! Turns a [`Plan`] into requests, and those into the [`Need`]s of the [`Scheduler`].
+//!
+//! | module | job |
+//! |---|---|
+//! | `state`, `machines` | the open requests, and how each machine has answered |
+//! | `attestations`, `prefetch` | what the entry is asked before the draw |
+//! | `claims`, `relays`, `rounds` | which machines get the plan's requests |
+//! | `link_check`, `probes`, `first_answer` | whether silence is the fault of the client's link |
+//! | `complaints`, `report` | what the monitors and the caller learn about the peers |
+//!
+//! The table, the tickets and the scheduler are private to this module. The planner sees only what is `pub(in crate::sync)`.
+
+mod attestations;
+mod claims;
+mod complaints;
+mod first_answer;
+mod link_check;
+mod machines;
+mod prefetch;
+mod probes;
+#[cfg(feature = "random-policy")]
+mod random_policy;
+mod relays;
+mod report;
+mod rounds;
+mod state;
+
+use std::time::Duration;
+
+use rand::Rng;
+use superblock_verifier::{Endpoint, UndecidedReason, VerifiedChain};
+
+#[cfg(feature = "random-policy")]
+pub(super) use self::random_policy::RandomPolicy;
+pub use self::report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
+use self::{
+    attestations::AttestationFetch, complaints::Complaints, link_check::LinkCheck, probes::Probes,
+    relays::Relays,
+};
+pub(super) use self::{first_answer::replace_failed_requests, machines::Service, state::SyncState};
+use super::{
+    CandidateList, Transport,
+    plan::{Plan, build_plan},
+};
+use crate::{
+    entries::Admission,
+    scheduler::{LinkProfile, Scheduler},
+};
+
+/// What follows a step before the draw.
+pub(super) enum Preparation {
+    Wait,
+    Draw,
+    /// These machines are to be asked for the list with this version.
+    NewerList(u64, Vec<Endpoint>),
+}
+
+#[derive(Debug)]
+pub(super) struct Dispatcher {
+    scheduler: Scheduler,
+    /// `None` for a list without monitors.
+    monitors: Option<(AttestationFetch, Complaints)>,
+    list_version: Option<u64>,
+    relays: Relays,
+    probes: Probes,
+    link_check: LinkCheck,
+    /// The last result of the search for an entry, if the last step needed one.
+    admission: Option<Admission>,
+}
+
+impl Dispatcher {
+    pub(super) fn new(list: &CandidateList, state: &mut SyncState) -> Self {
+        let options = &state.options;
+        let profile = LinkProfile {
+            has_used_datagrams: options.has_used_datagrams,
+            defers_datagrams: options.defers_datagrams,
+            minimum_timeout: match options.transport {
+                Transport::Proxy => machines::PROXY_ROUND_TRIP,
+                _ => Duration::ZERO,
+            },
+        };
+        Self {
+            scheduler: Scheduler::new(profile, state.generator.random()),
+            monitors: (!list.monitors.is_empty())
+                .then(|| (AttestationFetch::default(), Complaints::new(list))),
+            list_version: list.version,
+            relays: Relays::default(),
+            probes: Probes::default(),
+            link_check: LinkCheck::default(),
+            admission: None,
+        }
+    }
+
+    /// Takes what the entries have sent since the last step. Returns whether that can change the plan.
+    pub(super) fn start_step(&mut self, state: &mut SyncState) -> bool {
+        self.admission = None;
+        if state.table.has_datagram_answer() {
+            state.verifier.resume_datagrams();
+        }
+        self.monitors.as_mut().is_some_and(|(fetch, _)| fetch.add_replies(state))
+    }
+
+    /// Returns the link time of the next step.
+    pub(super) fn finish_step(&mut self, state: &mut SyncState) -> Duration {
+        self.scheduler.finish_step(state)
+    }
+
+    /// Finds an entry, and asks it for the attestations.
+    ///
+    /// A call that gets no reply at all draws after a while, so that its refusal can name the peers and their errors.
+    pub(super) fn prepare_draw(&mut self, state: &mut SyncState) -> Preparation {
+        if !state.starts_with_hello() {
+            return Preparation::Draw;
+        }
+        let claim_timeout = state.evidence().policy().claim_timeout;
+        let latest_time = (state.options.deadline / 4).min(claim_timeout.saturating_mul(3));
+        let entry = match self.seek_entry(state) {
+            Admission::Admitted(entry) => Some(entry),
+            Admission::Exhausted => None,
+            Admission::Pending
+                if state.is_offline() || self.scheduler.is_due(state.verifier.timeouts(), latest_time) =>
+            {
+                None
+            }
+            _ => return Preparation::Wait,
+        };
+        if let Some((fetch, _)) = &mut self.monitors {
+            if entry.is_some() && !fetch.has_finished(state, &mut self.scheduler, latest_time) {
+                fetch.send_requests(state, &mut self.scheduler);
+                return Preparation::Wait;
+            }
+            fetch.reject_silent_entries(state);
+            let version = state.evidence().find_attested_list_version();
+            if self.list_version.is_some_and(|own| own < version) {
+                return Preparation::NewerList(version, state.select_list_sources());
+            }
+        } else if let Some(entry) = entry {
+            let version = state.table.get_machine(entry).greeting.map_or(0, |greeting| greeting.list_version);
+            if self.list_version.is_some_and(|own| own < version) {
+                return Preparation::NewerList(version, vec![entry]);
+            }
+        }
+        state.apply_marks();
+        prefetch::start_prefetch(state, &mut self.scheduler);
+        Preparation::Draw
+    }
+
+    fn seek_entry(&mut self, state: &mut SyncState) -> Admission {
+        *self.admission.insert(state.seek_entry(&mut self.scheduler))
+    }
+
+    /// Keeps the windows open while the link may be down. This must precede each expiry of requests.
+    pub(super) fn check_link(&mut self, state: &mut SyncState) {
+        self.link_check.restart_unconfirmed_windows(state);
+    }
+
+    /// Returns a new plan, and opens its requests.
+    pub(super) fn replace_plan(&mut self, state: &mut SyncState) -> Plan {
+        self.relays.record_answers(state);
+        let mut plan = build_plan(state);
+        if prefetch::add_prefetched_update(state, &plan) {
+            plan = build_plan(state);
+        }
+        state.minority_cache = Default::default();
+        if plan.result.is_none() {
+            claims::open_claim_requests(state, &plan);
+            rounds::open_rounds(state, &plan);
+        }
+        plan
+    }
+
+    /// Sends what is due of the requests that `plan` needs.
+    pub(super) fn send_requests(&mut self, state: &mut SyncState, plan: &Plan) {
+        let scheduler = &mut self.scheduler;
+        self.probes.send_probe(state);
+        let (claim_needs, mut needs_entry) = self.relays.send_requests(state, scheduler, plan);
+        prefetch::continue_prefetch(state, scheduler, plan);
+        needs_entry |= rounds::send_rounds(state, scheduler, plan);
+        if let Some((fetch, complaints)) = &mut self.monitors {
+            complaints.send_complaints(state, scheduler, plan);
+            if plan.needs_attestations || !state.evidence().is_attested() {
+                needs_entry |= !fetch.send_requests(state, scheduler);
+            }
+        }
+        if needs_entry && self.seek_entry(state) == Admission::Exhausted {
+            self.relays.record_lack_of_entries(&mut self.scheduler);
+        } else if !needs_entry {
+            state.entries.cancel_hellos(&mut (&mut state.table, &mut state.verifier));
+        }
+        claims::send_claim_requests(state, &mut self.scheduler, &claim_needs);
+        let probe_time = self.link_check.send_probes(state);
+        self.scheduler
+            .wake_at(probe_time.min(state.find_next_change()).min(claims::find_refresh_time(state, plan)));
+    }
+
+    /// Replaces [`Self::replace_plan`] and [`Self::send_requests`].
+    #[cfg(feature = "random-policy")]
+    pub(super) fn run_random_step(
+        &mut self,
+        state: &mut SyncState,
+        policy: &mut RandomPolicy,
+    ) -> Option<Result<VerifiedChain, UndecidedReason>> {
+        state.verifier.expire_requests();
+        state.update_machines();
+        if let Some((fetch, _)) = &mut self.monitors
+            && (policy.draw_mistake() || !state.evidence().is_attested())
+        {
+            fetch.send_requests(state, &mut self.scheduler);
+        }
+        policy.run_step(state, &mut self.scheduler)
+    }
+
+    /// Returns the driver's time until which the sync waits for its admission, and whether that is too late for its deadline.
+    pub(super) fn find_queue_end(&self, state: &SyncState) -> Option<(Duration, bool)> {
+        match self.admission? {
+            Admission::Overloaded { due_time } => Some((due_time, true)),
+            Admission::Queued { due_time } => Some((due_time, false)),
+            Admission::Pending => {
+                Some((state.entries.find_ticket(&state.table, state.verifier.timeouts())?.0, false))
+            }
+            _ => None,
+        }
+    }
+
+    /// Ends all requests, and returns the outcome.
+    pub(super) fn finish_sync(
+        &mut self,
+        state: &mut SyncState,
+        result: Result<VerifiedChain, UndecidedReason>,
+    ) -> SyncOutcome {
+        if result.is_ok() {
+            state.table.discard_unused_tickets();
+        }
+        let due_time = self.find_queue_end(state).map(|(time, _)| time);
+        let outcome = report::build_outcome(state, result, due_time);
+        state.cancel_all_requests();
+        (self.relays, self.probes, self.link_check, self.admission) = Default::default();
+        outcome
+    }
+}

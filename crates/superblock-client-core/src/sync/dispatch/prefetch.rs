@@ -1,0 +1,111 @@
+//! The update for the entry's own tip, which leaves together with the requests for claims. It is only held until the plan asks
+//! for the proof of a claimed tip with that hash, so an entry cannot spend the header budget.
+
+use std::time::Duration;
+
+use superblock_proof::Update;
+use superblock_verifier::{Endpoint, RequestId, TipIndex};
+use superblock_wire::message::{ShortHash, shorten_hash};
+
+use super::{rounds::get_header_limit, state::SyncState};
+use crate::{
+    requests::{Entry, Part, PlainRequest},
+    scheduler::{BUSY_DELAY, Need, Priority, Scheduler},
+    sync::plan::{Plan, ProofExtent},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Prefetch {
+    id: RequestId,
+    endpoint: Endpoint,
+    tip: ShortHash,
+}
+
+/// Sends the request, if an entry has just named its tip by datagram.
+pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
+    let evidence = state.verifier.evidence();
+    let stored_tip = evidence.stored().map(|stored| shorten_hash(&stored.proof.tip().hash));
+    let hint = state.list_entries().find_map(|endpoint| {
+        let machine = state.table.get_machine(endpoint);
+        Some((endpoint, machine.greeting?.tip?)).filter(|_| machine.has_datagram_answer)
+    });
+    let Some((endpoint, tip)) = hint.filter(|(_, tip)| Some(*tip) != stored_tip) else { return };
+    let rounded_height =
+        Update::round_height(evidence.consensus(), evidence.get_stored_height().unwrap_or(0));
+    let part = Some((tip, Part::Update { rounded_height, header_limit: u16::MAX }));
+    let request = PlainRequest::Data { message: None, part };
+    let id = state.table.insert_plain(state.verifier.timeouts_mut(), endpoint, request, true);
+    state.prefetch = Some(Prefetch { id, endpoint, tip });
+    scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
+}
+
+impl SyncState {
+    /// Returns the time of an unanswered prefetch that the round `entry` repeats.
+    pub(super) fn find_prefetch_time(&self, entry: &Entry) -> Option<Duration> {
+        let prefetch = self.table.entries().get(&self.prefetch?.id)?;
+        let is_repeat = prefetch.endpoint == entry.endpoint
+            && !prefetch.has_partial_body()
+            && !prefetch.has_failed()
+            && self.get_machine(entry.endpoint).answered_rounds.is_empty()
+            && !entry.has_partial_body();
+        prefetch
+            .resent_at
+            .filter(|_| is_repeat && entry.is_sent())
+            .max(entry.first_sent_at.map(|time| time.saturating_sub(2 * BUSY_DELAY)).filter(|_| is_repeat))
+    }
+}
+
+/// Returns the prefetch with its tip and extent, if `plan` asks for that proof and the update adds no duplicates.
+fn find_needed_prefetch(state: &SyncState, plan: &Plan) -> Option<(Prefetch, TipIndex, ProofExtent)> {
+    let prefetch = state.prefetch?;
+    plan.queries.iter().find_map(|(index, query)| {
+        let (tip, extent) = (state.evidence().get_tip(*index), query.extent?);
+        let is_needed = extent >= ProofExtent::Prefetch
+            && shorten_hash(&tip.block().hash) == prefetch.tip
+            && tip.walk().headers().is_empty()
+            && state
+                .evidence()
+                .claims()
+                .iter()
+                .all(|claim| state.evidence().get_tip(claim.tip).proof().is_none());
+        is_needed.then_some((prefetch, *index, extent))
+    })
+}
+
+/// Passes the update to the verifier, if it has arrived and `plan` needs it. Returns whether that has added headers.
+pub(super) fn add_prefetched_update(state: &mut SyncState, plan: &Plan) -> bool {
+    let Some((Prefetch { id, endpoint, .. }, tip, extent)) = find_needed_prefetch(state, plan) else {
+        return false;
+    };
+    let Some((_, body)) = state.table.take_plain_reply(id) else { return false };
+    let header_limit = get_header_limit(state.evidence(), tip, extent);
+    let is_valid = state.verifier.add_prefetched_update(endpoint, tip, &body, header_limit);
+    if is_valid {
+        state.first_download.get_or_insert(id);
+        state.record_answered_round(endpoint, tip, Some(extent));
+    }
+    is_valid
+}
+
+/// Returns the tip whose proof needs no round, because its prefetch is on time.
+pub(super) fn find_prefetching_tip(state: &SyncState, plan: &Plan) -> Option<TipIndex> {
+    let (prefetch, tip, _) = find_needed_prefetch(state, plan)?;
+    (state.now() < find_late_time(state, prefetch.id)?).then_some(tip)
+}
+
+/// An entry cannot prolong that time with its chunks, except by stopping the link's clock.
+fn find_late_time(state: &SyncState, id: RequestId) -> Option<Duration> {
+    let entry = state.table.entries().get(&id).filter(|entry| entry.is_sent() && !entry.has_failed())?;
+    let delay = state.get_hedge_delay().saturating_add(BUSY_DELAY * u32::from(state.is_loaded));
+    let overdue_time = entry.first_sent_at?.saturating_add(delay);
+    Some(if entry.progress_at.is_some() { overdue_time } else { overdue_time.min(state.find_loss_time(id)) })
+}
+
+/// Asks for the rest of a partial update that `plan` needs. A round replaces a request that has had no reply.
+pub(super) fn continue_prefetch(state: &mut SyncState, scheduler: &mut Scheduler, plan: &Plan) {
+    let Some((Prefetch { id, .. }, ..)) = find_needed_prefetch(state, plan) else { return };
+    if find_late_time(state, id).is_some_and(|time| state.now() < time) {
+        scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
+        scheduler.wake_at(find_late_time(state, id).unwrap_or(Duration::MAX));
+    }
+}

@@ -1,0 +1,262 @@
+//! Which claims are asked for directly, and which through a relay.
+//!
+//! On an idle network each claim is first asked for directly. A lost one, and every one on a loaded network, goes into one request to a
+//! *source*. Its answer tells a dead peer from a lossy link: only a claim that it omits gets the full attempt, and only once the sync has a quorum.
+
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use superblock_verifier::{ClaimKind, Endpoint, PeerIndex, RequestId};
+use superblock_wire::relay::MAXIMUM_RELAYED_PEERS;
+
+use super::{
+    claims::is_awaiting_claim,
+    state::{Purpose, SyncState},
+};
+use crate::{
+    scheduler::{Need, Priority, Scheduler},
+    sync::plan::Plan,
+};
+
+/// A relay starts a batch at this interval, and then waits for a silent peer for at most [`PEER_TIMEOUT`].
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+const PEER_TIMEOUT: Duration = Duration::from_millis(400);
+/// The most relay requests for one claim, and the most unanswered ones to one source.
+const REQUEST_LIMIT: usize = 3;
+const SOURCE_REQUEST_LIMIT: usize = 2;
+
+#[derive(Debug)]
+struct Relay {
+    id: RequestId,
+    source: Endpoint,
+    /// The requests for claims that it stands in for.
+    claim_ids: Vec<RequestId>,
+    /// Once it has ended, whether its omissions show that those peers are silent.
+    is_credible: Option<bool>,
+}
+
+/// How far the relays have got with a claim.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Pending,
+    Omitted,
+    /// They have shown nothing about its peer, and no further one is asked.
+    Failed,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Relays {
+    relays: Vec<Relay>,
+    has_started: bool,
+    /// The claims whose stage is [`Stage::Failed`], and those that lacked a source in the last step.
+    failed_ids: Vec<RequestId>,
+    sourceless_ids: Vec<RequestId>,
+}
+
+/// A relay cannot ask one particular machine, and its claims have no known tips.
+fn is_relayable(state: &SyncState, plan: &Plan, id: RequestId) -> bool {
+    let Some((endpoint, purpose)) = state.get_request(id) else { return false };
+    let (index, peer) = (PeerIndex(endpoint.peer), &state.evidence().peers()[endpoint.peer]);
+    peer.candidate.signing_key.is_some()
+        && match purpose {
+            Purpose::Claim(ClaimKind::Refresh) => {
+                peer.windows.len() == 1 && !plan.known_tip_peers.contains(&index)
+            }
+            _ => !peer.has_answered() && endpoint.replica == 0,
+        }
+}
+
+impl Relays {
+    fn list_relays(&self, id: RequestId) -> impl Iterator<Item = &Relay> + Clone {
+        self.relays.iter().filter(move |relay| relay.claim_ids.contains(&id))
+    }
+
+    fn get_stage(&self, id: RequestId) -> Stage {
+        if self.list_relays(id).any(|relay| relay.is_credible == Some(true)) {
+            Stage::Omitted
+        } else if self.failed_ids.contains(&id) {
+            Stage::Failed
+        } else {
+            Stage::Pending
+        }
+    }
+
+    /// Judges the requests that have ended, and marks the peers that they show to be silent.
+    pub(super) fn record_answers(&mut self, state: &mut SyncState) {
+        for relay in self.relays.iter_mut().filter(|relay| relay.is_credible.is_none()) {
+            if state.table.entries().get(&relay.id).is_some_and(|entry| !entry.has_failed()) {
+                continue;
+            }
+            state.cancel_requests(|_, id, _| id == relay.id);
+            let count = state.evidence().claims().iter().filter(|claim| claim.request == relay.id).count();
+            let has_most_claims = 2 * count > relay.claim_ids.len();
+            // Under an overload, hostile entries lure most calls with a shorter wait.
+            if !has_most_claims && state.has_ticket() && !state.has_quorum() {
+                state.entries.reject_entry(relay.source);
+                relay.claim_ids.clear();
+            }
+            // An idle node on a fork has a reason to omit the claims of loaded ones.
+            relay.is_credible =
+                Some(has_most_claims || !state.is_loaded || state.table.get_machine(relay.source).is_busy);
+        }
+        let claims = state.list_requests().filter(|(id, entry, _)| {
+            entry.is_sent()
+                && self.get_stage(*id) == Stage::Omitted
+                && (entry.flight_count > 1 || !state.is_in_flight(*id))
+                && !state.evidence().peers()[entry.endpoint.peer].has_answered()
+        });
+        for endpoint in Vec::from_iter(claims.map(|(_, entry, _)| entry.endpoint)) {
+            state.machines.entry(endpoint).or_default().is_overdue = true;
+        }
+    }
+
+    /// Asks a source for the claims that need one. Returns the priority of each direct request, and whether the sync needs an entry first.
+    pub(super) fn send_requests(
+        &mut self,
+        state: &mut SyncState,
+        scheduler: &mut Scheduler,
+        plan: &Plan,
+    ) -> (Vec<(RequestId, Priority)>, bool) {
+        let is_unreachable = state.is_offline() || state.is_flooded();
+        if state.starts_with_hello() && !state.has_answer() && !is_unreachable && !state.has_ticket() {
+            return (Vec::new(), true);
+        }
+        let claims = state.list_requests().filter(|(id, _, purpose)| {
+            matches!(purpose, Purpose::Claim(_)) && is_awaiting_claim(state, plan, *id)
+        });
+        let ids = Vec::from_iter(claims.map(|(id, ..)| id));
+        let (mut direct_count, mut relayed_ids) = (self.count_direct_requests(state), Vec::new());
+        let mut direct_ids = Vec::new();
+        for &id in &ids {
+            let is_relayable = is_relayable(state, plan, id);
+            let is_sent = state.table.entries()[&id].is_sent();
+            let is_direct = is_sent || !is_relayable || is_unreachable || direct_count > 0;
+            direct_count = direct_count.saturating_sub(usize::from(!is_sent && is_relayable));
+            direct_ids.extend(is_direct.then_some(id));
+            let mut is_lost = || {
+                state.table.entries()[&id].flight_count > 1
+                    || (is_sent && scheduler.is_due(state.verifier.timeouts(), state.find_loss_time(id)))
+            };
+            if is_relayable && !self.failed_ids.contains(&id) && (!is_direct || is_lost()) {
+                relayed_ids.push(id);
+            }
+        }
+        let needs_entry = self.send_relay_request(state, scheduler, relayed_ids);
+        let has_quorum = state.has_quorum();
+        let select_priority = |id: RequestId| {
+            let (entry, is_direct) = (&state.table.entries()[&id], direct_ids.contains(&id));
+            let stage = if is_relayable(state, plan, id) { self.get_stage(id) } else { Stage::Omitted };
+            let priority = match stage {
+                _ if is_unreachable || (is_direct && state.table.prefers_stream(entry)) => Priority::Timed,
+                Stage::Omitted if has_quorum => Priority::Timed,
+                Stage::Failed if has_quorum && !state.is_loaded => Priority::Timed,
+                Stage::Pending if !is_direct => return None,
+                Stage::Pending if !has_quorum => Priority::Once,
+                _ if is_direct => Priority::Normal,
+                _ => Priority::Fallback,
+            };
+            Some((id, priority))
+        };
+        (ids.into_iter().filter_map(select_priority).collect(), needs_entry)
+    }
+
+    /// Returns how many of the unsent requests go directly to their peers. The entry counts as one direct peer.
+    fn count_direct_requests(&mut self, state: &SyncState) -> usize {
+        let (options, has_started) = (&state.options, std::mem::replace(&mut self.has_started, true));
+        let is_idle = state.table.has_datagram_answer() && !state.is_loaded && self.relays.is_empty();
+        match (options.direct_peer_count >= options.peer_count, has_started) {
+            (true, false) if !state.starts_with_hello() => usize::MAX,
+            (true, _) if is_idle => usize::MAX,
+            (false, false) if is_idle => options.direct_peer_count.saturating_sub(1),
+            _ => 0,
+        }
+    }
+
+    /// Serves the need for the claims of `ids`. Returns whether it lacks a source.
+    fn send_relay_request(
+        &mut self,
+        state: &mut SyncState,
+        scheduler: &mut Scheduler,
+        mut ids: Vec<RequestId>,
+    ) -> bool {
+        // A second source can still bring an omitted claim before its window closes.
+        let omission_limit = if state.is_loaded { 1 } else { 2 };
+        ids.retain(|id| {
+            self.list_relays(*id).filter(|relay| relay.is_credible.is_some()).count() < omission_limit
+                || (self.get_stage(*id) == Stage::Pending && state.is_loaded)
+        });
+        ids.sort_by_key(|id| self.list_relays(*id).count());
+        let is_new = |id: &RequestId| self.get_stage(*id) == Stage::Pending;
+        if ids.iter().any(is_new) {
+            ids.retain(is_new);
+        }
+        ids.truncate(MAXIMUM_RELAYED_PEERS);
+        self.sourceless_ids.clear();
+        let Some(&first_id) = ids.first() else { return false };
+        let open_relays =
+            self.list_relays(first_id).filter(|relay| state.table.entries().contains_key(&relay.id));
+        let (requests, sources): (Vec<_>, Vec<_>) = open_relays.map(|relay| (relay.id, relay.source)).unzip();
+        let request_count = self.list_relays(first_id).count();
+        let source = self.select_source(state, first_id).filter(|_| request_count < REQUEST_LIMIT);
+        let is_hedge = source.is_some_and(|source| !sources.contains(&source)) && !state.is_loaded;
+        let service_time = if is_hedge { BATCH_INTERVAL } else { BATCH_INTERVAL + PEER_TIMEOUT };
+        let priority = if self.relays.is_empty() { Priority::Normal } else { Priority::Fallback };
+        let need = Need { requests: &requests, candidates: source.as_slice(), priority, service_time };
+        scheduler.serve_need(state, need, |state, source| {
+            let peers = ids.iter().map(|id| PeerIndex(state.table.entries()[id].endpoint.peer));
+            let id = state.open_relay_request(source, &peers.collect());
+            self.relays.push(Relay { id, source, claim_ids: ids.clone(), is_credible: None });
+            id
+        });
+        let timeouts = state.verifier.timeouts();
+        let late_times =
+            requests.iter().map(|id| scheduler.find_late_time(&state.table, timeouts, *id, service_time));
+        if source.is_some() || !scheduler.is_due(timeouts, late_times.max().unwrap_or_default()) {
+            return false;
+        }
+        for source in sources.into_iter().filter(|source| !state.is_waiting(*source)).collect::<Vec<_>>() {
+            state.entries.reject_entry(source);
+        }
+        ids.retain(|id| self.get_stage(*id) == Stage::Pending);
+        let has_ended = request_count >= REQUEST_LIMIT
+            || self.list_relays(first_id).any(|relay| relay.is_credible.is_some());
+        if (state.has_ticket() && !state.has_quorum()) || !(has_ended || state.has_quorum()) {
+            self.sourceless_ids = ids;
+        } else {
+            self.failed_ids.extend(ids);
+        }
+        !self.sourceless_ids.is_empty()
+    }
+
+    /// Lets the claims that have found no source go directly, because no machine is left to become an entry.
+    pub(super) fn record_lack_of_entries(&mut self, scheduler: &mut Scheduler) {
+        if !self.sourceless_ids.is_empty() {
+            self.failed_ids.append(&mut self.sourceless_ids);
+            scheduler.wake_at(Duration::ZERO);
+        }
+    }
+
+    /// Returns the source for the next request for the claim `id`: an entry, and then others at random. A hostile peer can always be the fastest.
+    fn select_source(&self, state: &mut SyncState, id: RequestId) -> Option<Endpoint> {
+        let list_relays = |source| self.list_relays(id).filter(move |relay| relay.source == source);
+        // With a ticket to fall back on, an entry gets no second request.
+        let limit = if state.has_ticket() { 1 } else { SOURCE_REQUEST_LIMIT };
+        let mut sources = Vec::from_iter(state.table.machines().keys().copied().filter(|source| {
+            state.is_source(*source)
+                && list_relays(*source).count() < limit
+                && list_relays(*source).all(|relay| relay.is_credible.is_none())
+        }));
+        sources.shuffle(&mut state.generator);
+        sources.into_iter().min_by_key(|source| {
+            let machine = state.table.get_machine(*source);
+            (
+                // A request to a slow machine would also occupy the connection that its rounds need.
+                state.get_machine(*source).is_slow,
+                !state.table.has_idle_connection(*source),
+                state.is_loaded && !machine.is_busy,
+                list_relays(*source).count() * usize::from(!state.is_loaded),
+                machine.greeting.is_none(),
+            )
+        })
+    }
+}

@@ -1,0 +1,301 @@
+//! Tickets, and entries that abuse them. Each test has several seeds, because the entry is random.
+
+use std::time::Duration;
+
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use superblock_client_core::sync::Transport;
+use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
+use superblock_testkit::{
+    adversary::{Action, RelayFault},
+    chains::build_false_claim,
+};
+use superblock_wire::{
+    AdmissionStage, Request, Response, StreamHello,
+    datagram::{DatagramReply, DatagramRequest},
+    encode,
+};
+
+use crate::{datagrams::setup::set_up_both_clients, fixture::*};
+
+const LIST_LENGTH: usize = 24;
+const HOSTILE_COUNT: usize = 7;
+
+/// Returns an honest node whose queue ends at `end_seconds`.
+fn build_queueing_peer(end_seconds: u64) -> SimulatedPeer {
+    SimulatedPeer::from_queue(&HONEST, move |now, _| Duration::from_secs(end_seconds).saturating_sub(now))
+}
+
+/// Returns [`HOSTILE_COUNT`] of `hostile`, and then `honest` ones.
+fn mix_peers(hostile: &SimulatedPeer, honest: &SimulatedPeer) -> Vec<SimulatedPeer> {
+    [vec![hostile.clone(); HOSTILE_COUNT], vec![honest.clone(); LIST_LENGTH - HOSTILE_COUNT]].concat()
+}
+
+fn shuffle_peers(setup: &mut SyncSetup) {
+    setup.peers.shuffle(&mut StdRng::seed_from_u64(setup.seed));
+}
+
+fn run_syncs(
+    peers: Vec<SimulatedPeer>,
+    sync_count: u64,
+    configure: impl Fn(&mut SyncSetup),
+) -> Vec<SyncRecord> {
+    let setups = set_up_both_clients(peers);
+    let run_sync = |(setup, seed): (&SyncSetup, u64)| {
+        let mut setup = SyncSetup { seed, ..setup.clone() };
+        setup.options.has_used_datagrams = true;
+        configure(&mut setup);
+        setup.run_sync()
+    };
+    setups.iter().cycle().zip(0..sync_count).map(run_sync).collect()
+}
+
+fn remember_blocked_udp(setup: &mut SyncSetup) {
+    (setup.blocks_udp, setup.options.defers_datagrams) = (true, true);
+    (setup.options.transport, setup.options.direct_peer_count) = (Transport::Streams, 1);
+}
+
+fn list_datagrams(record: &SyncRecord) -> Vec<&(Duration, DatagramRequest)> {
+    record.peers.iter().flat_map(|peer| &peer.datagrams).collect()
+}
+
+fn count_claim_requests(record: &SyncRecord) -> usize {
+    list_datagrams(record)
+        .iter()
+        .filter(|(_, request)| matches!(request, DatagramRequest::Claim { .. }))
+        .count()
+}
+
+fn count_connects(record: &SyncRecord) -> usize {
+    record.peers.iter().map(|peer| peer.connection_count).sum()
+}
+
+#[test]
+fn an_admitted_sync_needs_only_its_entry() {
+    for record in run_syncs(vec![build_queueing_peer(0); LIST_LENGTH], 20, |_| {}) {
+        assert_adopts_honest_tip(&record);
+        assert_eq!(record.peers[record.outcome.entry.unwrap().peer].datagrams.len(), 3);
+        assert_eq!((list_datagrams(&record).len(), count_connects(&record)), (3, 0));
+        assert_eq!((record.outcome.round_trip_count, record.outcome.queued_duration), (2, Duration::ZERO));
+    }
+}
+
+#[test]
+fn a_queued_sync_sends_nothing_until_its_ticket_is_due() {
+    for record in run_syncs(vec![build_queueing_peer(30); LIST_LENGTH], 10, |_| {}) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 30_500);
+        let datagrams = list_datagrams(&record);
+        assert!(!datagrams.iter().any(|(time, _)| (to_duration(600)..to_duration(30_000)).contains(time)));
+        assert_eq!((datagrams.len(), count_connects(&record)), (6, 0));
+        assert!(record.outcome.queued_duration.abs_diff(to_duration(30_000)) < to_duration(100));
+        assert!(record.timeout_count <= 16, "timeout_count is {}", record.timeout_count);
+    }
+}
+
+#[test]
+fn a_sync_without_udp_or_with_monitors_waits_for_its_ticket_too() {
+    let peers = vec![build_queueing_peer(30); LIST_LENGTH];
+    let add_monitors = |setup: &mut SyncSetup| *setup = setup.clone().with_monitors(&HONEST);
+    for record in
+        [run_syncs(peers.clone(), 10, remember_blocked_udp), run_syncs(peers, 10, add_monitors)].concat()
+    {
+        assert_adopts_honest_tip(&record);
+        assert!((to_duration(30_000)..to_duration(31_000)).contains(&record.elapsed), "{:?}", record.elapsed);
+        assert_eq!(count_claim_requests(&record), 0);
+        assert!(count_connects(&record) <= 5, "{} connects", count_connects(&record));
+    }
+}
+
+#[test]
+fn a_wait_beyond_the_deadline_is_refused_at_once_with_its_due_time() {
+    let peers = vec![build_queueing_peer(100); LIST_LENGTH];
+    for record in [run_syncs(peers.clone(), 10, |_| {}), run_syncs(peers, 10, remember_blocked_udp)].concat()
+    {
+        assert_refuses(&record, "overloaded");
+        assert_ends_within(&record, 1000);
+        let retry_time = record.elapsed + record.outcome.retry_after.unwrap();
+        assert!((to_duration(100_000)..to_duration(100_100)).contains(&retry_time), "{retry_time:?}");
+    }
+}
+
+#[test]
+fn a_ticket_that_follows_the_admission_times_no_peer_out() {
+    let peer = SimulatedPeer::from_queue(&HONEST, |now, stage| match stage {
+        AdmissionStage::Request => Duration::from_secs(25).saturating_sub(now),
+        _ => Duration::ZERO,
+    });
+    // The further hellos are admitted too, so the sync gets up to four tickets.
+    for record in run_syncs(vec![peer; LIST_LENGTH], 10, |_| {}) {
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 26_000);
+        assert!(
+            record.outcome.peers.len() == 8 && record.outcome.peers.iter().all(|peer| peer.fault.is_none())
+        );
+        assert!(list_datagrams(&record).len() <= 12, "{:?}", list_datagrams(&record));
+    }
+}
+
+/// The bound is the chance that four random entries are all hostile, with a margin for 200 syncs.
+#[test]
+fn hostile_entries_that_refuse_or_delay_cost_little() {
+    type GetWait = fn(Duration, AdmissionStage) -> Duration;
+    let strategies: [GetWait; 4] = [
+        |_, _| Duration::from_secs(900),
+        |_, _| Duration::from_secs(20),
+        |_, _| to_duration(300),
+        |_, stage| if stage == AdmissionStage::Hello { Duration::ZERO } else { Duration::from_secs(900) },
+    ];
+    for (index, get_wait) in strategies.into_iter().enumerate() {
+        let peers =
+            mix_peers(&SimulatedPeer::from_queue(&HONEST, get_wait), &SimulatedPeer::from_prover(&HONEST));
+        let records = run_syncs(peers, 200, shuffle_peers);
+        records.iter().filter(|record| record.outcome.result.is_ok()).for_each(assert_adopts_honest_tip);
+        let is_late =
+            |record: &&SyncRecord| record.outcome.result.is_err() || record.elapsed > to_duration(2500);
+        let late_times = Vec::from_iter(records.iter().filter(is_late).map(|record| record.elapsed));
+        assert!(late_times.len() <= 2, "strategy {index}: {late_times:?}");
+    }
+}
+
+/// Returns entries that admit every sync, and then omit its claims, ignore it, or withhold its data.
+fn list_lures(is_busy: bool) -> [SimulatedPeer; 3] {
+    let peer = SimulatedPeer::from_prover(&HONEST);
+    let peer = if is_busy { peer.add_overload_marks() } else { peer }.withhold_data_from(Duration::ZERO);
+    [RelayFault::OmitAll, RelayFault::Ignore, RelayFault::None]
+        .map(|relay_fault| SimulatedPeer { relay_fault, ..peer.clone() })
+}
+
+#[test]
+fn hostile_entries_that_admit_and_omit_cost_little() {
+    for (index, lure) in [list_lures(false), list_lures(true)].concat().iter().enumerate() {
+        let records = run_syncs(mix_peers(lure, &SimulatedPeer::from_prover(&HONEST)), 100, shuffle_peers);
+        records.iter().for_each(assert_adopts_honest_tip);
+        let late_count = records.iter().filter(|record| record.elapsed > to_duration(4000)).count();
+        assert!(late_count <= 3, "lure {index}: late_count is {late_count}");
+    }
+}
+
+#[test]
+fn a_lured_sync_falls_back_on_its_ticket() {
+    for (index, lure) in [list_lures(false), list_lures(true)].concat().iter().enumerate() {
+        for record in run_syncs(mix_peers(lure, &build_queueing_peer(20)), 40, shuffle_peers) {
+            assert_adopts_honest_tip(&record);
+            assert_ends_within(&record, 21_000);
+            let (datagram_count, connect_count) = (list_datagrams(&record).len(), count_connects(&record));
+            assert!(
+                datagram_count <= 30 && connect_count <= 2,
+                "lure {index}: {datagram_count}, {connect_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_staller_behind_tickets_is_named_and_complained_about() {
+    let false_claim = build_false_claim(&HONEST, 3000, 2.0);
+    for wait in [1, 400, 3000, 900_000].map(to_duration) {
+        let staller = SimulatedPeer::from_queue(&false_claim, move |_, _| wait);
+        let peers = [vec![staller], list_peers(&HONEST, LIST_LENGTH - 1)].concat();
+        for record in run_syncs(peers.clone(), 10, |_| {}) {
+            assert_blocked_by(&record, [0]);
+            assert_ends_within(&record, 14_000);
+        }
+        for record in run_syncs(peers, 10, |setup| *setup = setup.clone().with_monitors(&HONEST)) {
+            assert_blocked_by(&record, [0]);
+            assert_eq!(Vec::from_iter(record.complaints.iter().map(|complaint| complaint.peer)), [0; 3]);
+        }
+    }
+}
+
+#[test]
+fn the_only_honest_peer_is_not_overruled_while_its_ticket_is_pending() {
+    for wait_seconds in [3, 8, 30] {
+        let peers = oppose_peer(build_queueing_peer(wait_seconds), LIST_LENGTH - 1);
+        for record in run_syncs(peers, 10, |setup| *setup = setup.clone().with_quorum()) {
+            match wait_seconds {
+                30 => assert_honest_or_blocked_by(&record, [0]),
+                _ => assert_adopts_honest_tip(&record),
+            }
+        }
+    }
+}
+
+#[test]
+fn failed_relays_cost_one_direct_request_for_each_claim() {
+    for relay_fault in [RelayFault::OmitAll, RelayFault::Ignore] {
+        let peer = SimulatedPeer { relay_fault, ..build_queueing_peer(0) };
+        for record in run_syncs(vec![peer; LIST_LENGTH], 10, |_| {}) {
+            assert_adopts_honest_tip(&record);
+            assert_ends_within(&record, 4000);
+            assert_eq!(count_claim_requests(&record), 8);
+            assert!(list_datagrams(&record).len() <= 15 && count_connects(&record) <= 1, "{relay_fault}");
+        }
+    }
+}
+
+#[test]
+fn a_suspension_during_the_wait_ends_the_sync_without_a_packet() {
+    let suspend = |setup: &mut SyncSetup| setup.suspensions = vec![to_duration(2000)..to_duration(25_000)];
+    for record in run_syncs(vec![build_queueing_peer(20); LIST_LENGTH], 4, suspend) {
+        assert_refuses(&record, "suspended");
+        assert_eq!(list_datagrams(&record).len(), 4);
+    }
+}
+
+/// Returns `peer` with the replies of release 0.4.0, which reads a hello as another request.
+fn remove_hellos(peer: SimulatedPeer) -> SimulatedPeer {
+    let SimulatedPeer { accept_connection, answer_datagram, .. } = peer;
+    let accept_connection = move |context| {
+        let mut respond = accept_connection(context);
+        Box::new(move |context, request: &Request| {
+            let mut actions = respond(context, request);
+            if StreamHello::find_in_request(request).is_some() {
+                actions[0] = Action::Send(encode(&Response::Pending(vec![false])));
+            }
+            actions
+        }) as _
+    };
+    SimulatedPeer::new(accept_connection, move |context, datagram| match DatagramRequest::decode(datagram) {
+        Some(DatagramRequest::Hello { tag, nonce, .. }) => {
+            let actions =
+                answer_datagram(context, &DatagramRequest::Claim { tag, nonce, stripe: None }.encode());
+            assert!(matches!(
+                actions[0].get_message().and_then(DatagramReply::decode),
+                Some(DatagramReply::Claim { .. })
+            ));
+            actions
+        }
+        _ => answer_datagram(context, datagram),
+    })
+}
+
+#[test]
+fn nodes_of_release_0_4_are_entries_too() {
+    let (new, old) =
+        (SimulatedPeer::from_prover(&HONEST), remove_hellos(SimulatedPeer::from_prover(&HONEST)));
+    for peers in [vec![old.clone(); LIST_LENGTH], mix_peers(&new, &old)] {
+        for (configure, limit_milliseconds) in
+            [((|_| {}) as fn(&mut SyncSetup), 220), (remember_blocked_udp, 500)]
+        {
+            for record in run_syncs(peers.clone(), 10, configure) {
+                assert_adopts_honest_tip(&record);
+                assert_ends_within(&record, limit_milliseconds);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_undrawn_entry_of_a_heavier_false_chain_has_no_veto() {
+    let forger = SimulatedPeer::from_prover(&build_false_claim(&HONEST, 3000, 2.0));
+    for forger in [forger.clone(), remove_hellos(forger.clone()), forger.add_overload_marks()] {
+        let peers = [list_peers(&HONEST, 8), vec![forger; 16]].concat();
+        for record in
+            [run_syncs(peers.clone(), 10, |_| {}), run_syncs(peers, 10, remember_blocked_udp)].concat()
+        {
+            assert_adopts_honest_tip(&record);
+            assert_eq!(record.outcome.peers.len(), 8);
+            assert!(record.outcome.header_count < 8 + HONEST.proof().headers().len());
+        }
+    }
+}
