@@ -16,6 +16,8 @@ use crate::{
 
 /// The listed entries that are asked before the peers, which thus follow soon even if every listed entry is hostile.
 const LISTED_ENTRY_LIMIT: usize = 3;
+/// Until this many hellos by datagram are unanswered, each hedge doubles their number.
+const FAST_SEARCH_COUNT: usize = 4;
 /// The further hellos after a long wait. With 7 hostile entries of 24, all four are hostile in 0.3% of the calls.
 const SECOND_HELLO_COUNT: usize = 3;
 /// The part of its timeout that a call needs after its admission, or a quarter if that is less.
@@ -84,6 +86,19 @@ impl EntrySearch {
         self.nodes
             .sort_by_key(|(node, _)| order.iter().position(|other| other == node).unwrap_or(usize::MAX));
         self
+    }
+
+    /// Records that the name of `peer` has resolved to `replica_count` machines. If it is the last choice, the next one is another
+    /// of them, because the first address of every name may be of a family that this network drops.
+    pub(crate) fn add_replicas(&mut self, peer: usize, replica_count: usize) {
+        let Some(index) = self.nodes.iter().position(|(node, count)| *node == peer && *count < replica_count)
+        else {
+            return;
+        };
+        self.nodes[index].1 = replica_count;
+        if self.position.checked_sub(1).is_some_and(|last| last % self.nodes.len() == index) {
+            self.position += self.nodes.len() - 1;
+        }
     }
 
     /// Returns the machines that have admitted the call and are not rejected.
@@ -207,7 +222,19 @@ impl EntrySearch {
         wait_limit: Option<Duration>,
     ) -> bool {
         let (table, ids) = (&*requester.split_mut().0, self.hello_ids.clone());
-        let candidates = self.list_candidates(1, |endpoint| {
+        let count = match (wait_limit, ids.len()) {
+            (None, count @ ..FAST_SEARCH_COUNT) => count + 1,
+            // A new phone's list may be years old, and one live peer can replace it.
+            (None, _) if !scheduler.profile().has_used_datagrams && !table.has_datagram_answer() => 4,
+            _ => 1,
+        };
+        let count = if self.uses_datagrams && !scheduler.profile().defers_datagrams && !table.is_udp_blocked()
+        {
+            count
+        } else {
+            1
+        };
+        let candidates = self.list_candidates(count, |endpoint| {
             table.get_machine(endpoint).greeting.is_none()
                 && ids.iter().all(|id| table.entries()[id].endpoint != endpoint)
         });

@@ -1,15 +1,18 @@
-//! The limits on the packets and connects of one call, over all its syncs, restarts and queries.
+//! The limits on the packets and connects of one call, over all its syncs, restarts and queries. They bound the full attempts,
+//! which take no tokens.
 //!
 //! A packet is a datagram, or up to [`PACKET_LENGTH`] bytes of the requests on a connection. Nothing refills an allowance.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
+use superblock_verifier::RequestId;
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 
-use super::Tickets;
+use super::{RequestTable, Tickets};
 use crate::scheduler::Bucket;
 
 const PACKET_LENGTH: usize = MAXIMUM_DATAGRAM_SIZE;
@@ -18,6 +21,9 @@ const MESSAGE_OVERHEAD: usize = 24;
 const HANDSHAKE_OVERHEAD: usize = 128;
 /// Added to [`Allowance::Queries`] for each payment or block of the call. It covers the requests to 64 peers.
 const PACKETS_PER_ITEM: usize = 4;
+/// The full attempts at a peer with this many open requests, at this many machines, use [`Allowance::ParallelAttempts`].
+const PARALLEL_REQUEST_COUNT: usize = 16;
+const PARALLEL_MACHINE_COUNT: usize = 4;
 
 /// An amount of outgoing traffic.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -151,5 +157,19 @@ impl TrafficBudget {
     pub fn record_item_count(&self, item_count: usize) {
         let mut usage = self.lock_usage();
         usage.item_count = usage.item_count.max(item_count);
+    }
+}
+
+impl RequestTable {
+    /// Returns the allowance of a full attempt at `id`.
+    pub(crate) fn select_attempt_allowance(&self, id: RequestId) -> Allowance {
+        let peer = self.entries[&id].endpoint.peer;
+        let requests = self.entries.values().filter(|entry| entry.endpoint.peer == peer);
+        let is_parallel = requests.clone().count() >= PARALLEL_REQUEST_COUNT
+            && BTreeSet::from_iter(requests.map(|entry| entry.endpoint)).len() >= PARALLEL_MACHINE_COUNT;
+        match self.allowance {
+            Allowance::Sync if is_parallel => Allowance::ParallelAttempts,
+            other => other,
+        }
     }
 }

@@ -6,11 +6,11 @@
 //! Each transmission is deducted from the call's [`TrafficBudget`].
 
 mod admission;
-mod attempt;
 mod body;
 mod budget;
 mod datagrams;
 mod interface;
+mod loss_times;
 mod plain;
 mod round_trip;
 mod streams;
@@ -150,7 +150,7 @@ impl Entry {
     }
 
     pub(crate) fn is_sent(&self) -> bool {
-        self.flight_count > 0 || self.first_attempt_at.is_some()
+        self.flight_count > 0 || self.has_sent_part
     }
 
     pub(crate) fn is_data_request(&self) -> bool {
@@ -184,9 +184,7 @@ impl Entry {
     /// Returns whether it has been sent, and neither carrier can bring its answer any more.
     pub(crate) fn has_failed(&self) -> bool {
         let is_datagram_pending = self.uses_datagrams && self.flight_count > 0;
-        (self.has_datagram_failure || self.failed_attempt_count > 0)
-            && !is_datagram_pending
-            && !self.has_connection()
+        (self.has_datagram_failure || self.has_sent_part) && !is_datagram_pending && !self.has_connection()
     }
 }
 

@@ -203,8 +203,6 @@ impl RequestTable {
         let (is_hello, is_plain) = (entry.is_hello(), entry.plain.is_some());
         let is_fallback = entry.uses_datagrams || entry.has_send_error;
         self.has_fallback_answer |= is_fallback;
-        // That refunds the tokens for the second carrier.
-        self.answer_count += u32::from(is_fallback && opened_at.is_some());
         self.machines.entry(endpoint).or_default().answered_at = Some(timeouts.clock().now());
         match awaits_hello.then(|| decode(message).ok()).flatten() {
             Some(Response::Wait(status)) => {
@@ -232,7 +230,8 @@ impl RequestTable {
             timeouts.record_answer(id);
         }
         if if is_plain { !timeouts.is_open(id) } else { protocol.get_read_limit(id) == 0 } {
-            self.answer_count += 1;
+            // The second count refunds the tokens for the second carrier.
+            self.answer_count += 1 + u32::from(is_fallback);
             // Behind a load balancer, the newest connection is the one most likely to serve the newest claim.
             self.idle_connections.insert(0, connection);
             self.end_attempt(connection);

@@ -11,7 +11,7 @@ use crate::requests::{Carrier, RequestTable};
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the link time of the next transmission of `id` by `carrier`.
-pub(super) fn find_due_time(
+pub(crate) fn find_due_time(
     table: &RequestTable,
     timeouts: &Timeouts,
     id: RequestId,

@@ -14,10 +14,12 @@
 mod attempt;
 mod bucket;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
+#[cfg(test)]
+pub(crate) use attempt::find_due_time;
 pub(crate) use bucket::Bucket;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, Endpoint, RequestId, Timeouts};
@@ -56,7 +58,7 @@ pub(crate) enum Priority {
 pub(crate) struct Need<'a> {
     /// Its open requests, the oldest first.
     pub(crate) requests: &'a [RequestId],
-    /// The machines that its next hedge asks, all at once.
+    /// The machines that its next hedge asks, all at once and for one token.
     pub(crate) candidates: &'a [Endpoint],
     pub(crate) priority: Priority,
     /// How long a machine may take for it, beyond a round trip.
@@ -136,11 +138,15 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn profile(&self) -> LinkProfile {
+        self.profile
+    }
+
     /// Sends what is due of `need`. `open_request` adds the request for a candidate to the table.
     pub(crate) fn serve_need<R: Requester>(
         &mut self,
         requester: &mut R,
-        need: Need<'_>,
+        mut need: Need<'_>,
         mut open_request: impl FnMut(&mut R, Endpoint) -> RequestId,
     ) {
         let (table, protocol) = requester.split_mut();
@@ -151,14 +157,12 @@ impl Scheduler {
         let late_time = late_times.max().unwrap_or_default();
         if need.candidates.is_empty() {
             return self.repeat_request(table, protocol, &need, late_time);
-        } else if !self.is_due(timeouts, late_time) {
+        } else if !self.is_due(timeouts, late_time)
+            || !(self.is_free(&need) || self.take_token(table, timeouts, 0))
+        {
             return;
         }
         for &endpoint in need.candidates {
-            let (table, protocol) = requester.split_mut();
-            if !self.is_free(&need) && !self.take_token(table, protocol.timeouts_mut(), 0) {
-                return;
-            }
             let id = open_request(requester, endpoint);
             let (table, protocol) = requester.split_mut();
             match need.priority {
@@ -166,6 +170,8 @@ impl Scheduler {
                 _ => self.send_request(table, protocol, &need, id),
             }
             self.wake_at(self.find_late_time(table, protocol.timeouts_mut(), id, need.service_time));
+            // Only the first can get the other carrier.
+            need.requests = &[];
         }
     }
 
@@ -345,7 +351,7 @@ impl Scheduler {
 
     /// Rule 4.
     fn adds_carrier(&mut self, table: &RequestTable, need: &Need<'_>) -> bool {
-        let loss_count = self.count_losses(need);
+        let loss_count = if need.priority == Priority::Once { 0 } else { self.count_losses(need) };
         let is_udp_proven =
             (self.profile.has_used_datagrams || table.has_datagram_answer()) && !table.has_fallback_answer();
         self.repeat_count += u32::from(loss_count > 0);

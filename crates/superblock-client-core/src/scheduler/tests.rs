@@ -226,9 +226,9 @@ fn silence_moves_the_hello_to_other_machines_and_costs_few_packets() {
     assert_eq!(driver.seek_entry(45_000), Admission::Pending);
     let datagrams = driver.list_datagrams();
     let machines = std::collections::BTreeSet::from_iter(datagrams.iter().map(|(_, endpoint, _)| *endpoint));
-    assert_eq!(driver.list_datagram_times()[..4], [0, 300, 600, 900]);
+    assert_eq!(driver.list_datagram_times()[..8], [0, 300, 300, 600, 600, 600, 600, 900]);
     assert_eq!(machines.len(), datagrams.len());
-    assert!(datagrams.len() <= 16 && driver.list_connect_times().len() <= 5, "{:?}", driver.actions);
+    assert!(datagrams.len() <= 20 && driver.list_connect_times().len() <= 5, "{:?}", driver.actions);
 }
 
 #[test]

@@ -251,7 +251,7 @@ impl SyncMachine {
     }
 
     pub(crate) fn get_retransmission_timeout(&self) -> Duration {
-        self.state.table.get_retransmission_timeout()
+        self.dispatcher.get_retransmission_timeout(&self.state)
     }
 
     /// Returns what the sync has learned.

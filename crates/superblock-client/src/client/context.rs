@@ -1,6 +1,14 @@
 //! The client's settings and shared state. The other modules add its calls.
 
-use std::{fs, io, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs, io,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use superblock_client_core::{
     Tickets,
@@ -34,17 +42,6 @@ pub struct ClientOptions {
     pub is_timeout_strict: bool,
 }
 
-/// What the next sync should assume about the network.
-#[derive(Default)]
-pub(super) enum NetworkHint {
-    #[default]
-    None,
-    /// The phone has moved to one that may block UDP.
-    Changed,
-    /// A sync that starts before the clock reading `end_time` is the retry of one that met an overload.
-    Overloaded { end_time: Duration },
-}
-
 /// A light client for one network.
 ///
 /// It holds no connection, thread or lock between calls. Calls need a Tokio runtime and run one at
@@ -61,7 +58,8 @@ pub struct Client {
     pub(super) network_change: Notify,
     /// They outlive a call, so that its retry keeps its position in the nodes' queues.
     pub(super) tickets: Tickets,
-    network_hint: std::sync::Mutex<NetworkHint>,
+    /// Whether the phone has moved to a network that may block UDP, and has not synced since.
+    pub(super) has_changed_network: AtomicBool,
 }
 
 impl Client {
@@ -121,14 +119,14 @@ impl Client {
             own_notices: OwnNotices { tip_notice, send_ids: Vec::new() }.into(),
             network_change: Notify::new(),
             tickets: Tickets::default(),
-            network_hint: Default::default(),
+            has_changed_network: Default::default(),
         })
     }
 
     /// Restarts a running call on new connections and wakes a waiting follower. Call it when the
     /// device changes its network; otherwise the old connections fail only by timeout.
     pub fn notify_network_change(&self) {
-        self.replace_network_hint(NetworkHint::Changed);
+        self.has_changed_network.store(true, Ordering::Relaxed);
         self.tickets.remove_all();
         superblock_net::dial::invalidate_lookups(&self.options.environment.resolver);
         self.network_change.notify_waiters();
@@ -175,10 +173,6 @@ impl Client {
             () = self.sleep_until(deadline), if self.options.is_timeout_strict => None,
             () = tokio::time::sleep(timeout) => None,
         }
-    }
-
-    pub(super) fn replace_network_hint(&self, hint: NetworkHint) -> NetworkHint {
-        std::mem::replace(&mut self.network_hint.lock().expect("no holder of the lock can panic"), hint)
     }
 
     pub(super) fn report_progress(&self, progress: Progress) {

@@ -1,6 +1,6 @@
 //! One sync of a wallet: the draw before it, and what the state learns from it.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use superblock_client_core::{
     Allowance, Traffic, TrafficBudget,
@@ -15,7 +15,7 @@ use superblock_wire::{
 };
 
 use super::{
-    context::{Client, NetworkHint},
+    context::Client,
     progress::{ListFallback, ProgressMachine},
     queries::Queries,
 };
@@ -23,15 +23,13 @@ use crate::{Progress, UndecidedReason, environment::create_generator, io::Sessio
 
 /// The peers that get a datagram while UDP is believed to be blocked.
 const UDP_PROBE_COUNT: usize = 2;
-/// A sync that starts at most this long after the `retry_after` of a refusal is its retry.
-const RETRY_TOLERANCE: Duration = Duration::from_secs(5);
 
 /// A reply to these shows that the phone has left the network that blocked UDP.
 fn send_udp_probes(session: &mut Session, peer_count: usize) {
     let datagram = DatagramRequest::Claim { tag: Tag::default(), nonce: [0; 16], stripe: None }.encode();
     for peer in 0..UDP_PROBE_COUNT.min(peer_count) {
         let endpoint = Endpoint { peer, replica: 0 };
-        if session.budget.deduct_traffic(Allowance::OptionalRequests, Traffic::from_datagrams(1)) {
+        if session.budget.deduct_traffic(Allowance::Sync, Traffic::from_datagrams(1)) {
             session.perform_action(Action::SendDatagram { endpoint, datagram: datagram.clone() });
         }
     }
@@ -80,9 +78,7 @@ impl Client {
         if roles.monitors.is_empty() {
             state.peer_memory.annotate_candidates(&mut candidate_list.peers, unix_time);
         }
-        // An entry's word is not worth a round trip soon after a download has failed.
-        let accepts_newer_list = !*has_requested_list
-            && (!roles.monitors.is_empty() || state.peer_memory.is_list_retry_due(unix_time));
+        let accepts_newer_list = !*has_requested_list && !roles.monitors.is_empty();
         candidate_list.version =
             self.get_list_rules().find_known_version(state).filter(|_| accepts_newer_list);
         let candidates = candidate_list.peers.clone();
@@ -90,13 +86,7 @@ impl Client {
         options.peer_count = options.peer_count.saturating_add(additional_peer_count);
         options.direct_peer_count = options.direct_peer_count.saturating_add(additional_peer_count);
         options.has_used_datagrams |= state.chain.is_some() && !state.is_udp_blocked;
-        match self.replace_network_hint(NetworkHint::None) {
-            NetworkHint::None => {}
-            NetworkHint::Changed => options.has_used_datagrams = false,
-            NetworkHint::Overloaded { end_time } => {
-                options.follows_overload |= environment.clock.get_elapsed_time() < end_time
-            }
-        }
+        options.has_used_datagrams &= !self.has_changed_network.swap(false, Ordering::Relaxed);
         if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
             (options.transport, options.direct_peer_count) = (Transport::Streams, 1);
             options.defers_datagrams = true;
@@ -159,12 +149,6 @@ impl Client {
             return outcome;
         }
 
-        let is_interrupted = outcome.result == Err(UndecidedReason::Suspended);
-        if let Some(delay) = outcome.retry_after.filter(|_| outcome.suggests_overload && !is_interrupted) {
-            self.replace_network_hint(NetworkHint::Overloaded {
-                end_time: self.get_time() + delay + RETRY_TOLERANCE,
-            });
-        }
         // Without this, each retry would draw the whole list again, and with it the peer that blocks the sync.
         let has_proof = matches!(outcome.result, Ok(_) | Err(UndecidedReason::SilentHigherClaim { .. }));
         if *has_reply || (session.has_sent_datagram() && has_proof) {

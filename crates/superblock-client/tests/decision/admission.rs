@@ -135,7 +135,7 @@ fn a_ticket_that_follows_the_admission_times_no_peer_out() {
     }
 }
 
-/// The bound is the chance that four random entries are all hostile, with a margin for 200 syncs.
+/// Four random entries are all hostile in 2 of 600 syncs.
 #[test]
 fn hostile_entries_that_refuse_or_delay_cost_little() {
     type GetWait = fn(Duration, AdmissionStage) -> Duration;
@@ -148,12 +148,12 @@ fn hostile_entries_that_refuse_or_delay_cost_little() {
     for (index, get_wait) in strategies.into_iter().enumerate() {
         let peers =
             mix_peers(&SimulatedPeer::from_queue(&HONEST, get_wait), &SimulatedPeer::from_prover(&HONEST));
-        let records = run_syncs(peers, 200, shuffle_peers);
+        let records = run_syncs(peers, 600, shuffle_peers);
         records.iter().filter(|record| record.outcome.result.is_ok()).for_each(assert_adopts_honest_tip);
         let is_late =
             |record: &&SyncRecord| record.outcome.result.is_err() || record.elapsed > to_duration(2500);
         let late_times = Vec::from_iter(records.iter().filter(is_late).map(|record| record.elapsed));
-        assert!(late_times.len() <= 2, "strategy {index}: {late_times:?}");
+        assert!(late_times.len() <= 6, "strategy {index}: {late_times:?}");
     }
 }
 

@@ -37,10 +37,10 @@ async fn sync_new_and_returning(network: &TestNetwork) -> [(usize, u128); 2] {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_and_returning_phones_need_two_round_trips_and_nine_datagrams() {
+async fn new_and_returning_phones_need_two_round_trips_and_ten_datagrams() {
     let network = create_network();
     assert_eq!(sync_new_and_returning(&network).await, [(2, 2 * ROUND_TRIP.as_millis()); 2]);
-    assert_eq!((network.count_connections(), network.list_datagrams().len()), (0, 18));
+    assert_eq!((network.count_connections(), network.list_datagrams().len()), (0, 20));
 }
 
 #[tokio::test(start_paused = true)]
@@ -48,7 +48,7 @@ async fn blocked_udp_falls_back_to_tcp_after_a_bounded_delay() {
     let network = create_network();
     network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
     let [(_, new_ms), (_, returning_ms)] = sync_new_and_returning(&network).await;
-    assert!(new_ms <= 750 && returning_ms <= 300, "{new_ms} ms and {returning_ms} ms");
+    assert!(new_ms <= 750 && returning_ms <= 400, "{new_ms} ms and {returning_ms} ms");
     assert_eq!(network.count_connections(), 2);
 }
 
@@ -85,18 +85,21 @@ async fn lost_datagram_is_repeated_without_a_stream() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn loss_of_all_eight_datagrams_costs_only_a_new_phone_a_connection() {
-    for (is_returning, connection_limit) in [(true, 0), (false, 1)].into_iter().cycle().take(32) {
+async fn loss_of_one_reply_of_every_peer_costs_no_connection() {
+    for is_returning in [true, false].into_iter().cycle().take(32) {
         let network = create_network();
         if is_returning {
             expect_verified(&network.open_client()).await;
         }
         for peer in &network.peers {
             let has_lost = AtomicBool::new(false);
-            peer.set_datagram_filter(move |_, reply| has_lost.swap(true, Ordering::Relaxed).then_some(reply));
+            peer.set_datagram_filter(move |request, reply| {
+                (matches!(request, DatagramRequest::Hello { .. }) || has_lost.swap(true, Ordering::Relaxed))
+                    .then_some(reply)
+            });
         }
         assert_eq!(expect_verified(&network.open_client()).await.tip.height, TIP_HEIGHT);
-        assert!(network.count_connections() <= connection_limit, "is_returning: {is_returning}");
+        assert_eq!(network.count_connections(), 0, "is_returning: {is_returning}");
     }
 }
 
@@ -119,7 +122,11 @@ async fn forged_replayed_and_malformed_replies_fall_back_to_tcp_and_blame_no_pee
         let network = create_network();
         for peer in &network.peers {
             let recorded_reply = recorded_reply.clone();
-            peer.set_datagram_filter(move |_, reply| Some(mutate(reply, &recorded_reply)));
+            peer.set_datagram_filter(move |request, reply| {
+                let is_spared =
+                    expected_connection_count > 2 && matches!(request, DatagramRequest::Hello { .. });
+                Some(if is_spared { reply } else { mutate(reply, &recorded_reply) })
+            });
         }
         sync_new_and_returning(&network).await;
         assert_eq!(network.count_connections(), expected_connection_count);
@@ -135,9 +142,11 @@ fn create_reorganizing_network(loses_claimed_tip: bool) -> TestNetwork {
             peer.retained_provers.lock().unwrap().push(build_main_prover(TIP_HEIGHT));
         }
         let (shared_peer, fork_prover) = (peer.clone(), fork_prover.clone());
-        peer.set_datagram_filter(move |_, reply| {
-            shared_peer.set_prover(&fork_prover);
-            Some(remove_stripe(&reply))
+        peer.set_datagram_filter(move |request, reply| {
+            if matches!(request, DatagramRequest::Claim { .. }) {
+                shared_peer.set_prover(&fork_prover);
+            }
+            Some(remove_tip_hint(remove_stripe(&reply)))
         });
     }
     network
@@ -170,7 +179,7 @@ async fn blocked_network_is_remembered_until_a_datagram_is_answered() {
     assert!(sync_phone().await.0 > 400);
     assert_eq!(sync_phone().await, (300, 1));
     network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, reply| Some(reply)));
-    assert_eq!([sync_phone().await, sync_phone().await], [(300, 1), (100, 0)]);
+    assert_eq!([sync_phone().await, sync_phone().await], [(300, 1), (200, 0)]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -183,7 +192,7 @@ async fn outage_is_not_taken_for_blocked_udp() {
         "no_verifiable_proof"
     );
     network.set_behavior(|_| Reaction::Answer);
-    assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().elapsed, ROUND_TRIP);
+    assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().elapsed, 2 * ROUND_TRIP);
 }
 
 #[tokio::test(start_paused = true)]

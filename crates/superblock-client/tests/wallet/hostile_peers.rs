@@ -188,8 +188,15 @@ async fn restart_after_claims(
     on_restart: impl Fn(),
 ) -> SyncReport {
     withhold_data(&network.peers[0], |_| false);
+    network.peers[1..]
+        .iter()
+        .for_each(|peer| peer.set_datagram_filter(|_, reply| Some(remove_tip_hint(reply))));
     let client = network.open_client();
     let (report, ()) = tokio::join!(client.sync(TIMEOUT), async {
+        let is_claim = |request: &DatagramRequest| matches!(request, DatagramRequest::Claim { .. });
+        while !network.peers[0].datagrams.lock().unwrap().iter().any(is_claim) {
+            tokio::time::sleep(ROUND_TRIP / 10).await;
+        }
         tokio::time::sleep(ROUND_TRIP * 3 / 2).await;
         network.peers[0].set_datagram_filter(|_, _| None);
         network.peers[0].set_behavior(|_| Reaction::Ignore);
@@ -260,11 +267,14 @@ async fn claim_that_is_queued_at_a_restart_stands() {
 #[tokio::test(start_paused = true)]
 async fn peer_that_was_drawn_before_a_restart_is_asked_again() {
     let network = create_network(16);
-    network.set_behavior(|_| Reaction::Ignore);
+    network
+        .set_behavior(|request| if *request == Request::Claim { Reaction::Ignore } else { Reaction::Answer });
     let client = network.open_client();
     let (report, asked_count) = tokio::join!(client.sync(TIMEOUT), async {
-        let count_asked_peers =
-            || network.peers.iter().filter(|peer| !peer.datagrams.lock().unwrap().is_empty()).count();
+        let is_claim = |request: &DatagramRequest| matches!(request, DatagramRequest::Claim { .. });
+        let count_asked_peers = || {
+            network.peers.iter().filter(|peer| peer.datagrams.lock().unwrap().iter().any(is_claim)).count()
+        };
         while count_asked_peers() <= 8 {
             tokio::time::sleep(ROUND_TRIP).await;
         }

@@ -14,8 +14,9 @@ use superblock_client::Stream;
 use superblock_net::transport::{self, ByteCounter};
 use superblock_proof::Prover;
 use superblock_wire::{
-    AdmissionStage, Attestation, Complaint, KeyPair, KnownTip, Marks, RelayedAttestations, Request, Response,
-    SignedPeerList, StreamHello, StreamResponder, TipSource, build_unknown_tip, build_wait_response,
+    AdmissionStage, Attestation, Complaint, EntryStatus, KeyPair, KnownTip, Marks, RelayedAttestations,
+    Request, Response, SignedPeerList, StreamHello, StreamResponder, TipSource, build_unknown_tip,
+    build_wait_response,
     datagram::{DatagramReply, DatagramRequest, DatagramResponder, SignedClaim},
     decode, encode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
@@ -359,5 +360,15 @@ pub fn remove_stripe(reply: &[u8]) -> Vec<u8> {
             DatagramReply::Claim { tag, signed, cookie, stripe: None }.encode()
         }
         _ => reply.to_vec(),
+    }
+}
+
+/// Returns the datagram `reply` without the tip of a hello reply, so that no data is requested before the claims have arrived.
+pub fn remove_tip_hint(reply: Vec<u8>) -> Vec<u8> {
+    match DatagramReply::decode(&reply) {
+        Some(DatagramReply::Hello { tag, status }) => {
+            DatagramReply::Hello { tag, status: EntryStatus { is_ready: false, ..status } }.encode()
+        }
+        _ => reply,
     }
 }

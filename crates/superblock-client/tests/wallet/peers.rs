@@ -7,6 +7,7 @@ use std::{
 
 use superblock_client::{PeerOutcome, SyncReport};
 use superblock_wire::Request;
+use superblock_wire::datagram::DatagramRequest;
 
 use crate::support::*;
 
@@ -45,13 +46,23 @@ async fn dead_replica_costs_one_hedge_and_a_key_counts_once() {
     network.disable_relays();
     network.set_round_trip(ROUND_TRIP);
     network.peers[..4].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
-    for report in sync_repeatedly(&network, 10).await {
+    let count_hellos = || {
+        network
+            .list_datagrams()
+            .iter()
+            .filter(|request| matches!(request, DatagramRequest::Hello { .. }))
+            .count() as u32
+    };
+    for _ in 0..10 {
+        let (earlier_count, report) = (count_hellos(), sync_repeatedly(&network, 1).await.remove(0));
         assert_eq!(
             report.peers.iter().map(|peer| peer.outcome).collect::<Vec<_>>(),
             [PeerOutcome::Agreed; 8]
         );
         assert!(report.peers.iter().all(|peer| peer.peer.port > 4), "{report:?}");
-        assert!(report.elapsed <= 6 * ROUND_TRIP, "{:?}", report.elapsed);
+        // Each hello to a dead machine costs three round trips.
+        let hello_duration = (3 * (count_hellos() - earlier_count) - 2) * ROUND_TRIP;
+        assert!(report.elapsed <= hello_duration + 6 * ROUND_TRIP, "{:?}", report.elapsed);
     }
     network.assert_default_syncs_are_safe(0).await;
 }
@@ -116,8 +127,8 @@ async fn refusal_names_the_stallers_and_remembers_nobody() {
 
 #[tokio::test(start_paused = true)]
 async fn peer_whose_key_was_replaced_gets_few_connections_in_a_sync() {
-    // An exponential backoff from 100 ms makes 6 attempts in the 4 s for which a sync waits.
-    const MAXIMUM_CONNECTION_COUNT: u64 = 8;
+    // An exponential backoff from 100 ms makes 6 attempts in the 4 s for which a sync waits. The peer may be the first entry too.
+    const MAXIMUM_CONNECTION_COUNT: u64 = 9;
     for build_options in TRANSPORTS {
         let mut network = TestNetwork::new(8);
         network.peers[0] = Arc::new(MockPeer::new(100, &build_main_prover(TIP_HEIGHT)));

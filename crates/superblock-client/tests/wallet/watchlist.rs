@@ -159,9 +159,10 @@ async fn idle_follower_polls_one_peer_without_stripes_and_finds_a_block_within_a
         network.peers.iter().for_each(|peer| peer.datagrams.lock().unwrap().clear());
         assert_eq!(follow_for(&mut follower, 10 * MINUTE).await, 0);
         let datagrams = network.list_datagrams();
-        assert!(
-            datagrams.iter().all(|request| matches!(request, DatagramRequest::Claim { stripe: None, .. }))
-        );
+        assert!(datagrams.iter().all(|request| matches!(
+            request,
+            DatagramRequest::Claim { stripe: None, .. } | DatagramRequest::Hello { .. }
+        )));
         let request_count = datagrams.len() as u64 + network.count_connections() - connection_count;
         assert!((190..250).contains(&request_count), "{request_count} after {datagram_count}");
         network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
@@ -203,7 +204,11 @@ async fn offline_follower_backs_off_and_recovers_within_an_interval() {
     assert!(
         report.result.is_err() && start.elapsed() - report.elapsed <= 3 * INTERVAL + Duration::from_secs(2)
     );
-    assert!(start.elapsed() <= 3 * INTERVAL + Duration::from_secs(2 + 20), "{:?}", start.elapsed());
+    assert!(
+        start.elapsed() <= 3 * INTERVAL + Duration::from_secs(2 + 20),
+        "{:?} {report:?}",
+        start.elapsed()
+    );
     assert_eq!(follow_for(&mut follower, 20 * MINUTE).await, 4);
     network.set_behavior(|_| Reaction::Answer);
     assert!(timeout(INTERVAL, follower.wait_for_update()).await.unwrap().unwrap().result.is_ok());

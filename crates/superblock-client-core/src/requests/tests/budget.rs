@@ -18,49 +18,16 @@ fn a_transmission_beyond_either_limit_is_not_sent() {
         [(Carrier::Datagram, 1, 0), (Carrier::Stream, 1, 2), (Carrier::Stream, 2, 1)]
     {
         let mut driver = Driver::new();
-        reduce_allowance(&driver, Allowance::SingleRequests, packet_count, connect_count);
+        reduce_allowance(&driver, Allowance::Sync, packet_count, connect_count);
         for is_denied in [false, true] {
             let id = driver.open_claim_request(MACHINE);
             driver.table.send(&mut driver.protocol, id, carrier);
             assert_eq!(driver.drain_actions().is_empty(), is_denied);
             assert_eq!(driver.get_entry(id).is_sent(), !is_denied);
             assert_eq!(driver.table.is_over_budget(), is_denied);
-            assert_eq!(driver.table.budget.is_exhausted(Allowance::SingleRequests), is_denied);
+            assert_eq!(driver.table.budget.is_exhausted(Allowance::Sync), is_denied);
         }
     }
-}
-
-#[test]
-fn a_full_attempt_uses_only_its_own_allowance() {
-    for (allowance, is_denied) in [(Allowance::SingleRequests, false), (Allowance::FullAttempts, true)] {
-        let mut driver = Driver::new();
-        reduce_allowance(&driver, allowance, 0, 0);
-        let id = driver.open_claim_request(MACHINE);
-        driver.table.send_full_attempt(&mut driver.protocol, id);
-        assert_eq!(
-            (driver.drain_actions().is_empty(), driver.table.is_over_budget()),
-            (is_denied, is_denied)
-        );
-    }
-}
-
-#[test]
-fn denied_repeats_of_an_expired_request_stop_without_a_refusal() {
-    let mut driver = Driver::new();
-    reduce_allowance(&driver, Allowance::OptionalRequests, 0, 0);
-    let id = driver.open_request(MACHINE, None);
-    driver.table.send_full_attempt(&mut driver.protocol, id);
-    let Action::Connect { connection } = driver.drain_actions()[0] else { panic!("expected a connect") };
-    driver.advance_clock(10_000);
-    assert_eq!(driver.protocol.timeouts.expire_requests(), [id]);
-    driver.handle_input(Input::Disconnect {
-        connection,
-        failure: ConnectionFailure::Reset,
-        cause: String::new(),
-    });
-    driver.advance_clock(3000);
-    assert_eq!(driver.table.send_full_attempt(&mut driver.protocol, id), Duration::MAX);
-    assert!(driver.drain_actions().is_empty() && !driver.table.is_over_budget());
 }
 
 #[test]
@@ -84,7 +51,7 @@ fn restarts_do_not_raise_the_budget_above_the_documented_sums() {
     }
     let count_deductions = |packet_count, connect_count| -> usize {
         let traffic = Traffic { packet_count, connect_count };
-        let counts = [SingleRequests, FullAttempts, OptionalRequests, Queries, Poll, PeerList]
+        let counts = [Sync, Queries, Poll, PeerList]
             .map(|allowance| (0..).take_while(|_| budget.clone().deduct_traffic(allowance, traffic)).count());
         counts.iter().sum()
     };

@@ -63,8 +63,8 @@ fn a_claim_reaches_the_protocol_once_even_after_its_request_has_ended() {
     driver.advance_clock(70);
     driver.receive_reply(&replies[0]);
     assert_eq!((driver.timeouts().round_trip(), driver.table.round_trip_count()), (Some(to_duration(70)), 1));
-    assert_eq!(driver.table.get_answer_time(MACHINE), Some(driver.now()));
-    assert_eq!(Vec::from_iter(driver.table.list_datagram_sources()), [MACHINE]);
+    assert_eq!(driver.table.get_machine(MACHINE).answered_at, Some(driver.now()));
+    assert!(driver.table.has_cookie(MACHINE) && !driver.table.has_cookie(OTHER_MACHINE));
     assert!(driver.table.has_datagram_answer() && is_unrequested(&mut driver, &replies[0].encode()));
     assert!(!is_unrequested(&mut driver, &replies[1].encode()));
     assert_eq!(driver.protocol.claim_ids, ids);
@@ -210,8 +210,7 @@ fn a_send_error_moves_only_the_sent_requests_of_its_machine_to_noise() {
     driver.handle_input(Input::DatagramError(MACHINE));
     assert_eq!(ids.map(|id| driver.get_entry(id).uses_datagrams), [false, true, true]);
     assert!(driver.get_entry(ids[0]).has_datagram_failure);
-    let due_times = [Carrier::Stream, Carrier::Datagram]
-        .map(|carrier| driver.table.find_due_time(&driver.protocol.timeouts, ids[0], carrier));
+    let due_times = [Carrier::Stream, Carrier::Datagram].map(|carrier| driver.find_due_time(ids[0], carrier));
     assert_eq!(due_times, [Some(Duration::ZERO), Some(driver.now() + Duration::from_secs(1))]);
     driver.send_attempt(ids[0]);
     assert!(driver.timeouts().find_next_expiry().is_some(), "the timer still needs datagrams");

@@ -1,7 +1,7 @@
 //! The table against a protocol that records what it is given. `scripts/check-mutants` runs only these tests on it.
 
+mod admission;
 mod budget;
-mod congestion_signals;
 mod datagrams;
 mod reported_traffic;
 mod schedule;
@@ -11,6 +11,7 @@ use superblock_verifier::{ConnectionFailure, TimeLimit};
 use superblock_wire::datagram::{CHUNK_LENGTH, Cookie, DatagramReply, DatagramRequest, Tag, split_body};
 
 use super::*;
+use crate::scheduler::{LinkProfile, Need, Priority, Scheduler, find_due_time};
 
 const MACHINE: Endpoint = Endpoint { peer: 0, replica: 0 };
 const OTHER_MACHINE: Endpoint = Endpoint { peer: 0, replica: 1 };
@@ -72,12 +73,17 @@ impl Protocol for RecordingProtocol {
 struct Driver {
     table: RequestTable,
     protocol: RecordingProtocol,
+    scheduler: Scheduler,
 }
 
 impl Driver {
     fn new() -> Self {
-        let table = RequestTable::new([1; 32], [], TrafficBudget::default(), Allowance::SingleRequests);
-        let mut driver = Self { table, protocol: RecordingProtocol::default() };
+        let table = RequestTable::new([1; 32], [], TrafficBudget::default(), Allowance::Sync);
+        let mut driver = Self {
+            table,
+            protocol: RecordingProtocol::default(),
+            scheduler: Scheduler::new(LinkProfile::default(), [2; 32]),
+        };
         driver.advance_clock(1000);
         driver
     }
@@ -139,6 +145,17 @@ impl Driver {
             _ => panic!("{action:?} is no datagram to {expected_endpoint:?}"),
         };
         self.drain_actions().into_iter().map(decode_action).collect()
+    }
+
+    /// Sends what is due of the full attempt at `id`. Returns the time at which more is due.
+    fn send_full_attempt(&mut self, id: RequestId) -> Duration {
+        let requester = &mut (&mut self.table, &mut self.protocol);
+        self.scheduler.serve_requests(requester, Need::new(&[id], Priority::Timed));
+        self.scheduler.finish_step(requester)
+    }
+
+    fn find_due_time(&self, id: RequestId, carrier: Carrier) -> Option<Duration> {
+        find_due_time(&self.table, self.timeouts(), id, carrier)
     }
 
     fn send_attempt(&mut self, id: RequestId) -> ConnectionId {

@@ -86,12 +86,9 @@ fn a_flight_deducts_one_packet_for_each_datagram() {
 #[test]
 fn a_sync_uses_the_parallel_allowance_from_16_requests_to_4_machines_of_one_peer() {
     use Allowance::*;
-    for (allowance, request_count, machine_count, expected) in [
-        (SingleRequests, 16, 4, ParallelAttempts),
-        (SingleRequests, 15, 4, FullAttempts),
-        (SingleRequests, 16, 3, FullAttempts),
-        (Queries, 16, 4, Queries),
-    ] {
+    for (allowance, request_count, machine_count, expected) in
+        [(Sync, 16, 4, ParallelAttempts), (Sync, 15, 4, Sync), (Sync, 16, 3, Sync), (Queries, 16, 4, Queries)]
+    {
         let mut driver = Driver::new();
         driver.table.allowance = allowance;
         driver.open_claim_request(Endpoint { peer: 1, replica: 0 });
@@ -106,30 +103,9 @@ fn a_sync_uses_the_parallel_allowance_from_16_requests_to_4_machines_of_one_peer
 }
 
 #[test]
-fn only_a_new_list_raises_the_limit_of_full_attempts() {
-    let limits = [false, true].map(|has_new_list| Allowance::FullAttempts.get_limit(0, has_new_list));
-    assert_eq!(limits.map(|limit| limit.packet_count), [1024, 1280]);
-}
-
-#[test]
-fn a_whole_flight_repeats_the_first_one_unless_its_request_has_moved_to_noise() {
-    let get_length = |action: &Action| match action {
-        Action::SendDatagram { datagram, .. } => match DatagramRequest::decode(datagram).unwrap() {
-            DatagramRequest::Query { length, .. } => length,
-            request => panic!("{request:?} is no query"),
-        },
-        _ => panic!("{action:?} is no datagram"),
-    };
-    let mut driver = Driver::new();
-    driver.obtain_cookie(MACHINE, 100);
-    let id = driver.open_data_request(MACHINE, &[QUERY]);
-    driver.table.send(&mut driver.protocol, id, Carrier::Datagram);
-    driver.table.send_whole_flight(&mut driver.protocol, id);
-    let lengths = Vec::from_iter(driver.drain_actions().iter().map(get_length));
-    assert_eq!(lengths, [lengths[0]; 2]);
-    driver.handle_input(Input::DatagramError(MACHINE));
-    driver.table.send_whole_flight(&mut driver.protocol, id);
-    assert_eq!((driver.drain_actions(), driver.get_entry(id).progress_at), (vec![], None));
+fn only_a_new_list_raises_the_limit_of_syncs() {
+    let limits = [false, true].map(|has_new_list| Allowance::Sync.get_limit(0, has_new_list));
+    assert_eq!(limits.map(|limit| limit.packet_count), [1632, 1888]);
 }
 
 #[test]
@@ -146,29 +122,7 @@ fn after_a_send_error_and_an_answer_only_a_claim_request_repeats_its_datagram_un
         driver.send_attempt(ids[0]);
         driver.advance_clock(10_000);
         assert_eq!(driver.protocol.timeouts.expire_requests(), ids[..1]);
-        assert_eq!(driver.table.find_due_time(driver.timeouts(), ids[0], Carrier::Datagram), None);
+        driver.send_full_attempt(ids[0]);
+        assert_eq!(driver.drain_actions(), []);
     }
-}
-
-#[test]
-fn repeats_stop_only_after_both_a_denial_and_the_timeout() {
-    let mut driver = Driver::new();
-    let ids = [(); 2].map(|()| driver.open_claim_request(MACHINE));
-    for id in ids {
-        (0..3).for_each(|_| _ = driver.send_flight(id));
-        driver.send_attempt(id);
-        for _ in 0..2 {
-            driver.table.send_with_allowance(
-                &mut driver.protocol,
-                id,
-                Carrier::Datagram,
-                Allowance::OptionalRequests,
-            );
-        }
-        exhaust_allowance(&driver, Allowance::OptionalRequests);
-    }
-    assert_eq!(ids.map(|id| driver.table.has_stopped_repeats(driver.timeouts(), id)), [false; 2]);
-    driver.advance_clock(10_000);
-    assert_eq!(driver.protocol.timeouts.expire_requests(), ids);
-    assert_eq!(ids.map(|id| driver.table.has_stopped_repeats(driver.timeouts(), id)), [false, true]);
 }

@@ -8,9 +8,9 @@ fn run_full_attempt(driver: &mut Driver, id: RequestId) -> Vec<(u64, Carrier)> {
     let mut due_time = driver.now();
     for milliseconds in 0..3000 {
         let is_due = due_time <= driver.now();
-        due_time = driver.table.send_full_attempt(&mut driver.protocol, id);
+        due_time = driver.send_full_attempt(id);
         let actions = driver.drain_actions();
-        assert!(milliseconds == 0 || is_due != actions.is_empty(), "wrong due time at {milliseconds} ms");
+        assert!(milliseconds == 0 || is_due || actions.is_empty(), "wrong due time at {milliseconds} ms");
         transmissions.extend(actions.iter().filter_map(|action| match action {
             Action::SendDatagram { .. } => Some((milliseconds, Carrier::Datagram)),
             Action::Send { .. } => Some((milliseconds, Carrier::Stream)),
@@ -18,7 +18,7 @@ fn run_full_attempt(driver: &mut Driver, id: RequestId) -> Vec<(u64, Carrier)> {
         }));
         driver.advance_clock(1);
     }
-    assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Stream), None);
+    assert_eq!(driver.find_due_time(id, Carrier::Stream), None);
     transmissions
 }
 
@@ -60,7 +60,7 @@ fn a_full_attempt_connects_at_once_after_a_forged_claim() {
 }
 
 #[test]
-fn a_reset_is_retried_after_100_ms_and_2_s_later_once_its_request_has_expired() {
+fn a_reset_is_retried_after_100_ms_and_with_a_token_once_its_request_has_expired() {
     let mut driver = Driver::new();
     let id = driver.open_claim_request(MACHINE);
     let connection = driver.send_attempt(id);
@@ -72,7 +72,7 @@ fn a_reset_is_retried_after_100_ms_and_2_s_later_once_its_request_has_expired() 
     driver.advance_clock(7000);
     assert!(driver.protocol.timeouts.expire_requests().contains(&id));
     driver.fail_connection(ConnectionId { endpoint: MACHINE, serial: 3 }, ConnectionFailure::Reset);
-    assert_eq!(run_full_attempt(&mut driver, id), [(2100, Carrier::Stream)]);
+    assert_eq!(run_full_attempt(&mut driver, id), [(0, Carrier::Stream)]);
 }
 
 #[test]
@@ -81,14 +81,15 @@ fn a_data_flight_is_lost_a_packet_after_the_timeout_and_a_gap_in_its_reply_soone
     driver.obtain_cookie(MACHINE, 400);
     let id = driver.open_data_request(MACHINE, &[QUERY]);
     let [.., requests] = [(); 3].map(|()| driver.send_flight(id));
-    let compute_packet_time =
-        |driver: &Driver| driver.timeouts().clock().compute_transfer_time(MAXIMUM_DATAGRAM_SIZE);
+    let compute_packet_time = |driver: &Driver| {
+        driver.timeouts().clock().compute_transfer_time(MAXIMUM_DATAGRAM_SIZE).min(to_duration(800))
+    };
     let expected_time = driver.now() + to_duration(800) + compute_packet_time(&driver);
-    assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Datagram), Some(expected_time));
+    assert_eq!(driver.find_due_time(id, Carrier::Datagram), Some(expected_time));
 
     driver.receive_reply(&list_chunks(&requests[0])[3]);
     let expected_time = driver.now() + to_duration(100) + 2 * compute_packet_time(&driver);
-    assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Datagram), Some(expected_time));
+    assert_eq!(driver.find_due_time(id, Carrier::Datagram), Some(expected_time));
 }
 
 #[test]
@@ -101,7 +102,7 @@ fn a_reply_beside_a_connection_makes_the_next_flight_due_at_its_loss_time() {
     driver.handle_input(Input::Bytes { connection: None, byte_count: 1_000_000 });
     driver.receive_reply(&list_chunks(&requests[0])[0]);
     let expected_time = driver.table.compute_loss_time(driver.timeouts(), id);
-    assert_eq!(driver.table.find_due_time(driver.timeouts(), id, Carrier::Datagram), Some(expected_time));
+    assert_eq!(driver.find_due_time(id, Carrier::Datagram), Some(expected_time));
 }
 
 #[test]

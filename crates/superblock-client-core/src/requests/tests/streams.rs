@@ -20,7 +20,7 @@ fn each_request_has_its_own_connection_and_gets_its_own_messages() {
         connections.map(|connection| driver.table.get_read_limit(&driver.protocol, connection)),
         [200, 100]
     );
-    assert_eq!(driver.table.get_answer_time(MACHINE), Some(driver.now()));
+    assert_eq!(driver.table.get_machine(MACHINE).answered_at, Some(driver.now()));
     assert_eq!(Vec::from_iter(driver.table.list_answering_machines()), [MACHINE]);
 }
 

@@ -45,8 +45,10 @@ impl SyncState {
     /// Leaves the marked peers out of the draw, and stops using them as entries.
     pub(super) fn apply_marks(&mut self) {
         self.verifier.exclude_marked_peers();
-        for entry in Vec::from_iter(self.list_entries().filter(|entry| self.is_marked(*entry))) {
-            self.entries.reject_entry(entry);
+        let marked_peers =
+            (0..self.evidence().peers().len()).map(PeerIndex).filter(|peer| self.evidence().is_marked(*peer));
+        for endpoint in Vec::from_iter(marked_peers.flat_map(|peer| self.list_machines(peer))) {
+            self.entries.reject_entry(endpoint);
         }
         let further_count = self.evidence().policy().peer_count - self.options.peer_count;
         if self.options.direct_peer_count >= self.options.peer_count {

@@ -284,7 +284,7 @@ impl SyncState {
         self.options.hedge_delay.max(4 * round_trip)
     }
 
-    /// Returns the time from which `entry` is overdue. On a loaded network, one that the scheduler holds back never is.
+    /// Returns the time from which `entry` is overdue.
     fn find_overdue_time(&self, entry: &Entry, purpose: Purpose) -> Option<Duration> {
         let delay = self.get_hedge_delay();
         match purpose {
@@ -301,8 +301,10 @@ impl SyncState {
                         .saturating_add(self.evidence().policy().claim_timeout.saturating_mul(3)),
                 ),
             },
-            // On a loaded network, only the claimants of a disputed tip are suspected for their tickets or for one loss.
-            Purpose::Round { tip, .. } if (self.is_loaded || entry.is_deferred) && !self.is_disputed(tip) => {
+            // A busy machine is suspected for a ticket or for one loss only if its tip is disputed.
+            Purpose::Round { tip, .. }
+                if self.table.get_machine(entry.endpoint).is_busy && !self.is_disputed(tip) =>
+            {
                 let time = if entry.is_deferred {
                     entry.resent_at
                 } else {
@@ -340,17 +342,21 @@ impl SyncState {
         let overdue = self.list_requests().filter(|(_, entry, purpose)| self.is_overdue(entry, *purpose));
         let delays = overdue.map(|(_, entry, purpose)| {
             let delay = entry.first_attempt_at.map_or(Duration::ZERO, |time| self.now().saturating_sub(time));
-            (
-                entry.endpoint,
-                delay,
-                matches!(purpose, Purpose::Round { .. }) || delay >= self.get_hedge_delay() / 2,
-            )
+            let is_slow = match purpose {
+                // The plan answers slow claimants with a wider draw, which would add to the load.
+                Purpose::Round { tip, .. } if self.is_loaded && !self.is_disputed(tip) => {
+                    self.now() >= entry.pending_since.saturating_add(self.evidence().policy().request_timeout)
+                }
+                Purpose::Round { .. } => true,
+                _ => delay >= self.get_hedge_delay() / 2,
+            };
+            (entry.endpoint, delay, is_slow, entry.is_sent() && matches!(purpose, Purpose::Round { .. }))
         });
-        for (endpoint, delay, is_slow) in delays.collect::<Vec<_>>() {
+        for (endpoint, delay, is_slow, has_missed_round) in delays.collect::<Vec<_>>() {
             let machine = self.machines.entry(endpoint).or_default();
             (machine.is_overdue, machine.is_slow) = (true, machine.is_slow || is_slow);
             machine.longest_delay = machine.longest_delay.max(delay);
-            if is_slow && !self.is_waiting(endpoint) {
+            if has_missed_round {
                 self.entries.reject_entry(endpoint);
             }
         }

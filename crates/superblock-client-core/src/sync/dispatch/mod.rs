@@ -100,6 +100,10 @@ impl Dispatcher {
         self.monitors.as_mut().is_some_and(|(fetch, _)| fetch.add_replies(state))
     }
 
+    pub(super) fn get_retransmission_timeout(&self, state: &SyncState) -> Duration {
+        state.table.get_retransmission_timeout()
+    }
+
     /// Returns the link time of the next step.
     pub(super) fn finish_step(&mut self, state: &mut SyncState) -> Duration {
         self.scheduler.finish_step(state)

@@ -103,9 +103,12 @@ fn find_late_time(state: &SyncState, id: RequestId) -> Option<Duration> {
 
 /// Asks for the rest of a partial update that `plan` needs. A round replaces a request that has had no reply.
 pub(super) fn continue_prefetch(state: &mut SyncState, scheduler: &mut Scheduler, plan: &Plan) {
-    let Some((Prefetch { id, .. }, ..)) = find_needed_prefetch(state, plan) else { return };
+    let Some((Prefetch { id, endpoint, .. }, ..)) = find_needed_prefetch(state, plan) else { return };
     if find_late_time(state, id).is_some_and(|time| state.now() < time) {
         scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
         scheduler.wake_at(find_late_time(state, id).unwrap_or(Duration::MAX));
+    } else if state.is_loaded && !state.table.get_machine(endpoint).is_busy {
+        // It has lied about the load, or does not share it.
+        state.entries.reject_entry(endpoint);
     }
 }

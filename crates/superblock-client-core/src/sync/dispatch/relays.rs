@@ -83,6 +83,12 @@ impl Relays {
 
     /// Judges the requests that have ended, and marks the peers that they show to be silent.
     pub(super) fn record_answers(&mut self, state: &mut SyncState) {
+        // A request that has got a ticket is opened again once that is due.
+        let is_deferred =
+            |relay: &mut Relay| state.table.entries().get(&relay.id).is_some_and(|entry| entry.is_deferred);
+        for relay in Vec::from_iter(self.relays.extract_if(.., is_deferred)) {
+            state.cancel_requests(|_, id, _| id == relay.id);
+        }
         for relay in self.relays.iter_mut().filter(|relay| relay.is_credible.is_none()) {
             if state.table.entries().get(&relay.id).is_some_and(|entry| !entry.has_failed()) {
                 continue;
@@ -214,13 +220,13 @@ impl Relays {
         if source.is_some() || !scheduler.is_due(timeouts, late_times.max().unwrap_or_default()) {
             return false;
         }
-        for source in sources.into_iter().filter(|source| !state.is_waiting(*source)).collect::<Vec<_>>() {
+        for source in sources {
             state.entries.reject_entry(source);
         }
         ids.retain(|id| self.get_stage(*id) == Stage::Pending);
         let has_ended = request_count >= REQUEST_LIMIT
             || self.list_relays(first_id).any(|relay| relay.is_credible.is_some());
-        if (state.has_ticket() && !state.has_quorum()) || !(has_ended || state.has_quorum()) {
+        if (state.is_queued() && !state.has_quorum()) || !(has_ended || state.has_quorum()) {
             self.sourceless_ids = ids;
         } else {
             self.failed_ids.extend(ids);
@@ -242,7 +248,7 @@ impl Relays {
         // With a ticket to fall back on, an entry gets no second request.
         let limit = if state.has_ticket() { 1 } else { SOURCE_REQUEST_LIMIT };
         let mut sources = Vec::from_iter(state.table.machines().keys().copied().filter(|source| {
-            state.is_source(*source)
+            (if state.is_queued() { state.has_room(*source) } else { state.is_source(*source) })
                 && list_relays(*source).count() < limit
                 && list_relays(*source).all(|relay| relay.is_credible.is_none())
         }));

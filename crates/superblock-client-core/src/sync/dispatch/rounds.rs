@@ -61,7 +61,19 @@ pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
 pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan: &Plan) -> bool {
     let mut needs_entry = false;
     for (&tip, query) in &plan.queries {
-        let rounds = state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip));
+        // On a loaded network, the tokens are kept from the machines that are idle and yet have missed a round.
+        let is_lure = |endpoint| {
+            state.is_loaded
+                && state.entries.is_rejected(endpoint)
+                && !state.table.get_machine(endpoint).is_busy
+        };
+        let rounds = state.list_requests().filter(|(_, entry, purpose)| {
+            is_round_for(*purpose, tip)
+                && !(is_lure(entry.endpoint)
+                    && entry.is_sent()
+                    && !entry.has_connection()
+                    && !state.is_disputed(tip))
+        });
         // The stalls of a majority would change nothing, and full attempts would add to an overload.
         let (timed_ids, other_ids): (Vec<_>, Vec<_>) = rounds.map(|(id, ..)| id).partition(|id| {
             let entry = &state.table.entries()[id];
@@ -202,12 +214,12 @@ fn has_timely_request(
     let mut requests =
         state.list_requests().filter(|(_, entry, purpose)| is_selected(entry.endpoint, *purpose));
     requests.any(|(id, entry, purpose)| {
-        // On a loaded network a lost round is first repeated, because no other machine has admitted the sync.
+        // A busy machine's lost round is first repeated, because another one would have to admit the sync.
         let is_lost = entry.flight_count > 0
             && entry.uses_datagrams
             && entry.progress_at.is_none()
             && !entry.has_connection()
-            && !state.is_loaded
+            && !state.table.get_machine(entry.endpoint).is_busy
             && !state.is_in_flight(id);
         let is_deferred = !entry.is_sent() && state.find_loss_time(id) <= state.now();
         // Nothing carries such a round any further, so it would never be overdue.
@@ -234,12 +246,13 @@ fn find_hedge_time(state: &SyncState, tip: TipIndex) -> Duration {
     });
     let (count, is_audit) =
         (rounds.clone().count(), !state.evidence().get_tip(tip).unanswered_points().is_empty());
+    let Some((id, entry, _)) = rounds.clone().last() else { return Duration::ZERO };
+    let is_busy = state.table.get_machine(entry.endpoint).is_busy;
     let factor = match state.suspects_impostors(count) {
         true if rounds.clone().all(|(_, entry, _)| !entry.has_partial_body()) => return Duration::ZERO,
         true => 0,
-        false => (1 << ((count + usize::from(is_audit)).min(5) + 2 * usize::from(state.is_loaded))) / 4,
+        false => (1 << ((count + usize::from(is_audit)).min(5) + 2 * usize::from(is_busy))) / 4,
     };
-    let Some((id, entry, _)) = rounds.last() else { return Duration::ZERO };
     let queue_delay = if entry.progress_at.is_none() { NODE_QUEUE_TIMEOUT * factor } else { Duration::ZERO };
     let start_time = entry.resent_at.filter(|_| entry.flight_count > 1 && !entry.has_partial_body());
     start_time
@@ -294,7 +307,15 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
     let mut machines =
         Vec::from_iter(machines.into_iter().map(|(claim, endpoint)| (Some(claim), endpoint)).chain(entries));
     // Each machine of a loaded network would only add a ticket.
-    if state.is_queued() && !state.is_disputed(tip) {
+    let has_ready_entry = || {
+        state
+            .list_entries()
+            .any(|entry| state.table.get_machine(entry).greeting.is_some_and(|own| !own.is_catching_up))
+    };
+    if state.has_ticket()
+        && !state.is_disputed(tip)
+        && (state.is_queued() || (state.is_loaded && has_ready_entry()))
+    {
         machines.retain(|(_, endpoint)| state.has_room(*endpoint));
     }
     machines.sort_by_key(|(claim, endpoint)| {
@@ -304,6 +325,7 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
             machine.is_slow,
             !state.has_room(*endpoint),
             !state.is_source(*endpoint),
+            !state.table.has_idle_connection(*endpoint),
             machine.answered_rounds.is_empty(),
             claim.is_none_or(|claim| Some(endpoint.replica) != claim.replica),
             claim.is_none(),

@@ -303,7 +303,8 @@ impl<'a> Planner<'a> {
         let (stalled, served): (Vec<TipIndex>, Vec<_>) = ranking
             .iter()
             .partition(|tip| evidence.list_claims(**tip).all(|claim| evidence.has_expired(claim)));
-        let (heaviest, work) = (*ranking.first()?, self.get_work(*served.first()?));
+        let prompt_tip = served.iter().find(|tip| self.state.get_service(**tip) == Service::Prompt);
+        let (heaviest, work) = (*ranking.first()?, self.get_work(*prompt_tip.or(served.first())?));
         let heavier = Vec::from_iter(stalled.into_iter().filter(|tip| self.get_work(*tip) > work));
         let is_final = heavier.contains(&heaviest)
             && self.is_queried(heaviest)
