@@ -255,6 +255,11 @@ impl EntrySearch {
                 self.uses_datagrams,
             ))
         });
+        // The first machine of a hedge can get a connect. The next connect then goes to the other address family.
+        if let Some(id) = self.hello_ids.get(ids.len()).filter(|_| wait_limit.is_none()) {
+            let has_connection = requester.split_mut().0.entries()[id].has_connection();
+            self.replica_offset += (candidates.len() + usize::from(has_connection)) % 2;
+        }
         !candidates.is_empty()
     }
 

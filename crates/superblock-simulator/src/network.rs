@@ -517,8 +517,8 @@ impl Network<'_> {
                         None
                     }
                     Ok(Response::Attestations(reply)) => {
-                        if let Request::Attest(request) = request {
-                            self.relays.record_attestations(now, request, &reply);
+                        if let Some((Subject::Attestation, request)) = find_relay_request(request) {
+                            self.relays.record_attestations(now, &request, &reply);
                         }
                         None
                     }

@@ -5,7 +5,8 @@
 //! 1. **Send when due.** A request leaves at once, or when its machine's ticket is due. So does the request for the rest of a partial answer.
 //! 2. **Hedge.** Once all requests of a need are late, it goes to its next candidates.
 //! 3. **Repeat.** Without candidates, the request with the fewest losses is repeated after a jittered, doubling timeout.
-//! 4. **Add a carrier** with every third hedge or repeat that follows no answer. Where UDP has not been shown to work, the first has it too.
+//! 4. **Add a carrier** with every third hedge or repeat that follows no answer. Further hedges have it sooner, and so
+//!    does the first where UDP has not been shown to work.
 //! 5. **Take each hedge and repeat from the call's [`Bucket`].** Answers refill it, and time does slowly. So a call that is not
 //!    answered sends about as much as one that is, and cannot sustain an overload.
 //!
@@ -33,7 +34,7 @@ pub(crate) const BUSY_DELAY: Duration = Duration::from_millis(500);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The losses of a need after which it tries the other carrier, and between those tries.
 const CARRIER_LOSS_COUNT: u32 = 3;
-/// The further tokens for the other carrier. The kernel repeats an unanswered SYN.
+/// The further tokens for a connect, or one less to a further machine. The kernel repeats an unanswered SYN.
 const CARRIER_TOKEN_COUNT: u32 = 2;
 /// The first such connect is abandoned after this time, just before its next SYN. It doubles for each further one.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1950);
@@ -294,7 +295,7 @@ impl Scheduler {
                 && !self.schedules[id].is_full_attempt
                 && entry.is_sent()
                 && entry.can_repeat()
-                && ((entry.uses_datagrams && !timeouts.has_expired(*id)) || !entry.has_connection())
+                && (entry.uses_datagrams || !entry.has_connection())
                 && table.get_due_time(timeouts, *id).is_none()
         });
         let Some(id) = repeatable.min_by_key(|id| self.schedules[id].send_count) else { return };
@@ -332,9 +333,12 @@ impl Scheduler {
             && (is_replacement || (uses_stream && entry.has_connection()) || self.adds_carrier(table, need))
         {
             if other == Carrier::Stream && !entry.has_connection() {
-                let token_count = if is_replacement { 0 } else { CARRIER_TOKEN_COUNT };
+                let token_count = match is_replacement {
+                    true => 0,
+                    false => CARRIER_TOKEN_COUNT - u32::from(!need.candidates.is_empty()),
+                };
                 table.budget().bucket.remove_tokens(get_client_time(table, timeouts), token_count);
-                let timeout = CONNECT_TIMEOUT * (1 << (self.abandoned_connect_count / 2).min(3));
+                let timeout = CONNECT_TIMEOUT * (1 << (self.abandoned_connect_count / 3).min(3));
                 self.schedules.entry(id).or_default().connect_deadline = Some(now + timeout);
             }
             table.send(protocol, id, other);
@@ -355,11 +359,13 @@ impl Scheduler {
         let is_udp_proven =
             (self.profile.has_used_datagrams || table.has_datagram_answer()) && !table.has_fallback_answer();
         self.repeat_count += u32::from(loss_count > 0);
-        let is_due = match (is_udp_proven, self.has_added_carrier) {
-            (false, false) => loss_count > 0,
-            (false, true) => loss_count > 0 && self.repeat_count >= CARRIER_LOSS_COUNT,
-            (true, _) => loss_count > 1 && self.repeat_count >= CARRIER_LOSS_COUNT,
+        // The machine of the last connect may be dead, so a further machine gets one sooner.
+        let interval = match (is_udp_proven, self.has_added_carrier, !need.candidates.is_empty()) {
+            (false, false, _) | (false, true, true) => 1,
+            (true, true, true) => CARRIER_LOSS_COUNT - 1,
+            _ => CARRIER_LOSS_COUNT,
         };
+        let is_due = loss_count > u32::from(is_udp_proven) && self.repeat_count >= interval;
         if is_due {
             (self.repeat_count, self.has_added_carrier) = (0, true);
         }

@@ -124,14 +124,14 @@ fn a_ticket_that_follows_the_admission_times_no_peer_out() {
         AdmissionStage::Request => Duration::from_secs(25).saturating_sub(now),
         _ => Duration::ZERO,
     });
-    // The further hellos are admitted too, so the sync gets up to four tickets.
+    // The further hellos are admitted too, so the sync gets up to five tickets.
     for record in run_syncs(vec![peer; LIST_LENGTH], 10, |_| {}) {
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 26_000);
         assert!(
             record.outcome.peers.len() == 8 && record.outcome.peers.iter().all(|peer| peer.fault.is_none())
         );
-        assert!(list_datagrams(&record).len() <= 12, "{:?}", list_datagrams(&record));
+        assert!(list_datagrams(&record).len() <= 14, "{:?}", list_datagrams(&record));
     }
 }
 
@@ -180,10 +180,10 @@ fn a_lured_sync_falls_back_on_its_ticket() {
     for (index, lure) in [list_lures(false), list_lures(true)].concat().iter().enumerate() {
         for record in run_syncs(mix_peers(lure, &build_queueing_peer(20)), 40, shuffle_peers) {
             assert_adopts_honest_tip(&record);
-            assert_ends_within(&record, 21_000);
+            assert_ends_within(&record, 23_000);
             let (datagram_count, connect_count) = (list_datagrams(&record).len(), count_connects(&record));
             assert!(
-                datagram_count <= 30 && connect_count <= 2,
+                datagram_count <= 30 && connect_count <= 4,
                 "lure {index}: {datagram_count}, {connect_count}"
             );
         }

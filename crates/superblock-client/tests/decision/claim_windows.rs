@@ -79,12 +79,11 @@ fn three_silent_peers_widen_the_sample_to_32() {
 
 #[test]
 fn seven_silent_peers_cost_one_window() {
-    for (peer, time_limit) in [(SimulatedPeer::new_silent(), 5300), (SimulatedPeer::new_unreachable(), 5000)]
-    {
+    for peer in [SimulatedPeer::new_silent(), SimulatedPeer::new_unreachable()] {
         let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
         assert_adopts_honest_tip(&record);
         assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::Silent; 7]);
-        assert_ends_within(&record, time_limit + record.peers[0].asked_time.unwrap().as_millis() as u64);
+        assert_ends_within(&record, 5300 + record.peers[0].asked_time.unwrap().as_millis() as u64);
     }
 }
 

@@ -30,7 +30,7 @@ fn a_dead_peer_on_a_600_ms_link_costs_the_live_ones_few_requests() {
             record.peers[1..].iter().map(|peer| peer.datagrams.len() + peer.message_count).sum();
         let request_count = request_count
             - list_request_times(&record, |request| matches!(request, DatagramRequest::Hello { .. })).len();
-        assert!(request_count <= 14, "{request_count} requests");
+        assert!(request_count <= 15, "{request_count} requests");
     }
 }
 

@@ -132,18 +132,30 @@ impl SyncState {
             < count_peers(&mut evidence.list_valid_claims())
     }
 
-    /// Returns whether a quarter of the machines that have answered are busy and have no disputed tip, and at most two thirds of
-    /// a draw have said that they are not busy.
+    /// Returns whether a quarter of the machines that have answered are busy and have no disputed tip, and [`Self::may_be_loaded`].
     fn has_load_report(&self) -> bool {
         let (evidence, machines) = (self.evidence(), self.table.machines().iter());
         let busy_machines = machines.clone().filter(|(endpoint, machine)| {
             let mut claims = evidence.list_peer_claims(PeerIndex(endpoint.peer));
             machine.is_busy && claims.next().is_none_or(|claim| !self.is_disputed(claim.tip))
         });
-        let idle_count =
-            machines.filter(|(_, machine)| !machine.is_busy && machine.answered_at.is_some()).count();
-        let draw_size = evidence.list_drawn_peers().count().max(self.options.peer_count);
-        idle_count.max(1) <= 3 * busy_machines.count() && 3 * idle_count <= draw_size.saturating_mul(2)
+        self.count_idle_machines().max(1) <= 3 * busy_machines.count() && self.may_be_loaded()
+    }
+
+    /// Returns whether a machine is busy, and at most two thirds of the draw have said that they are not. The idle side of a
+    /// fork is heard first.
+    pub(super) fn may_be_loaded(&self) -> bool {
+        let draw_size = self.evidence().list_drawn_peers().count().max(self.options.peer_count);
+        self.table.machines().iter().any(|(endpoint, machine)| machine.is_busy && !self.is_refuted(*endpoint))
+            && 3 * self.count_idle_machines() <= draw_size.saturating_mul(2)
+    }
+
+    fn count_idle_machines(&self) -> usize {
+        self.table
+            .machines()
+            .values()
+            .filter(|machine| !machine.is_busy && machine.answered_at.is_some())
+            .count()
     }
 
     /// Returns the time from which the open request `id` counts as lost, or as deferred for long.

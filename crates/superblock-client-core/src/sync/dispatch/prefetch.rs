@@ -90,7 +90,8 @@ pub(super) fn add_prefetched_update(state: &mut SyncState, plan: &Plan) -> bool 
 /// Returns the tip whose proof needs no round, because its prefetch is on time.
 pub(super) fn find_prefetching_tip(state: &SyncState, plan: &Plan) -> Option<TipIndex> {
     let (prefetch, tip, _) = find_needed_prefetch(state, plan)?;
-    (state.now() < find_late_time(state, prefetch.id)?).then_some(tip)
+    (state.now() < find_late_time(state, prefetch.id)? && !state.entries.is_rejected(prefetch.endpoint))
+        .then_some(tip)
 }
 
 /// An entry cannot prolong that time with its chunks, except by stopping the link's clock.

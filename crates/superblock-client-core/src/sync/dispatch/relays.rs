@@ -102,8 +102,9 @@ impl Relays {
                 relay.claim_ids.clear();
             }
             // An idle node on a fork has a reason to omit the claims of loaded ones.
-            relay.is_credible =
-                Some(has_most_claims || !state.is_loaded || state.table.get_machine(relay.source).is_busy);
+            relay.is_credible = Some(
+                has_most_claims || !state.may_be_loaded() || state.table.get_machine(relay.source).is_busy,
+            );
         }
         let claims = state.list_requests().filter(|(id, entry, _)| {
             entry.is_sent()
@@ -155,7 +156,7 @@ impl Relays {
             let priority = match stage {
                 _ if is_unreachable || (is_direct && state.table.prefers_stream(entry)) => Priority::Timed,
                 Stage::Omitted if has_quorum => Priority::Timed,
-                Stage::Failed if has_quorum && !state.is_loaded => Priority::Timed,
+                Stage::Failed if has_quorum && !state.may_be_loaded() => Priority::Timed,
                 Stage::Pending if !is_direct => return None,
                 Stage::Pending if !has_quorum => Priority::Once,
                 _ if is_direct => Priority::Normal,
@@ -169,7 +170,7 @@ impl Relays {
     /// Returns how many of the unsent requests go directly to their peers. The entry counts as one direct peer.
     fn count_direct_requests(&mut self, state: &SyncState) -> usize {
         let (options, has_started) = (&state.options, std::mem::replace(&mut self.has_started, true));
-        let is_idle = state.table.has_datagram_answer() && !state.is_loaded && self.relays.is_empty();
+        let is_idle = state.table.has_datagram_answer() && !state.may_be_loaded() && self.relays.is_empty();
         match (options.direct_peer_count >= options.peer_count, has_started) {
             (true, false) if !state.starts_with_hello() => usize::MAX,
             (true, _) if is_idle => usize::MAX,
@@ -186,10 +187,10 @@ impl Relays {
         mut ids: Vec<RequestId>,
     ) -> bool {
         // A second source can still bring an omitted claim before its window closes.
-        let omission_limit = if state.is_loaded { 1 } else { 2 };
+        let omission_limit = if state.may_be_loaded() { 1 } else { 2 };
         ids.retain(|id| {
             self.list_relays(*id).filter(|relay| relay.is_credible.is_some()).count() < omission_limit
-                || (self.get_stage(*id) == Stage::Pending && state.is_loaded)
+                || (self.get_stage(*id) == Stage::Pending && state.may_be_loaded())
         });
         ids.sort_by_key(|id| self.list_relays(*id).count());
         let is_new = |id: &RequestId| self.get_stage(*id) == Stage::Pending;
@@ -204,7 +205,7 @@ impl Relays {
         let (requests, sources): (Vec<_>, Vec<_>) = open_relays.map(|relay| (relay.id, relay.source)).unzip();
         let request_count = self.list_relays(first_id).count();
         let source = self.select_source(state, first_id).filter(|_| request_count < REQUEST_LIMIT);
-        let is_hedge = source.is_some_and(|source| !sources.contains(&source)) && !state.is_loaded;
+        let is_hedge = source.is_some_and(|source| !sources.contains(&source)) && !state.may_be_loaded();
         let service_time = if is_hedge { BATCH_INTERVAL } else { BATCH_INTERVAL + PEER_TIMEOUT };
         let priority = if self.relays.is_empty() { Priority::Normal } else { Priority::Fallback };
         let need = Need { requests: &requests, candidates: source.as_slice(), priority, service_time };
@@ -259,8 +260,8 @@ impl Relays {
                 // A request to a slow machine would also occupy the connection that its rounds need.
                 state.get_machine(*source).is_slow,
                 !state.table.has_idle_connection(*source),
-                state.is_loaded && !machine.is_busy,
-                list_relays(*source).count() * usize::from(!state.is_loaded),
+                state.may_be_loaded() && !machine.is_busy,
+                list_relays(*source).count() * usize::from(!state.may_be_loaded()),
                 machine.greeting.is_none(),
             )
         })
