@@ -136,7 +136,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         connections: BTreeMap::new(),
         relays: Relays::new(setup),
         lookup_failures: VecDeque::new(),
-        queries: vec![Vec::new(); setup.peers.len()],
+        queries: vec![Vec::new(); setup.count_nodes()],
         records: vec![PeerRecord::default(); setup.count_nodes()],
         complaints: Vec::new(),
     };
@@ -352,7 +352,11 @@ impl Network<'_> {
         if let Request::Complaint(complaint) = &request {
             self.record_complaint(id.endpoint, complaint);
         }
-        if is_claim_request(&request) {
+        // The reply to a round can have a claim too.
+        let is_round = unpack_requests(&request).iter().any(|request| {
+            matches!(request, Request::Opening(_) | Request::Proof { .. } | Request::Ancestry { .. })
+        });
+        if is_claim_request(&request) || (is_round && self.machine.is_drawn(id.endpoint)) {
             self.records[id.endpoint.peer].asked_time.get_or_insert(self.now);
         }
         let connection =

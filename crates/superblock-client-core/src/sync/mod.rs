@@ -285,6 +285,11 @@ impl SyncMachine {
         self.state.evidence().list_drawn_peers().count()
     }
 
+    /// Returns whether the sync has drawn the peer of `endpoint`.
+    pub fn is_drawn(&self, endpoint: Endpoint) -> bool {
+        self.state.evidence().find_drawn_peer(endpoint).is_some()
+    }
+
     /// Makes the sync refuse at the driver's time `deadline`, if that is earlier than its option.
     pub fn shorten_deadline(&mut self, deadline: Duration) {
         self.state.options.deadline =

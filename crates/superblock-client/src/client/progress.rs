@@ -90,9 +90,8 @@ impl StateMachine for ProgressMachine<'_> {
     }
 
     fn poll_timeout(&self) -> Duration {
-        let fallback_time =
-            if self.now < self.list_fallback.time { self.list_fallback.time } else { Duration::MAX };
-        self.machine.poll_timeout().min(fallback_time)
+        let times = self.silence_limit.into_iter().chain([self.list_fallback.time]);
+        times.filter(|time| self.now < *time).fold(self.machine.poll_timeout(), Duration::min)
     }
 
     fn poll_outcome(&mut self) -> Option<SyncOutcome> {

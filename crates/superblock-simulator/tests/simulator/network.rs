@@ -12,17 +12,19 @@ fn the_link_filters_and_duplicates_replies_and_resets_connections() {
     let honest = build_history(2000, 1);
     let mut setup = SyncSetup::new(&honest, vec![SimulatedPeer::from_prover(&honest); 8]);
     setup.peers[7].round_trip = Duration::from_millis(400);
+    // An up-to-date phone fetches no update, so the hello's reply is the only one that is no claim.
+    setup.stored = Some(superblock_testkit::chains::build_stored_chain(&honest));
     let sum_counts = |setup: SyncSetup, get_count: fn(&PeerRecord) -> usize| {
         setup.run_sync().peers.iter().map(get_count).sum::<usize>()
     };
     let count_prompt_claims = |peer: &PeerRecord| {
-        peer.claims.iter().filter(|claim| claim.time < Duration::from_millis(150)).count()
+        peer.claims.iter().filter(|claim| claim.time < Duration::from_millis(250)).count()
     };
     for (reply_filter, duplicate_probability, expected_count) in [
         (ReplyFilter::All, 0.0, 7),
         (ReplyFilter::All, 1.0, 14),
-        (ReplyFilter::First(3), 0.0, 3),
-        (ReplyFilter::OneIn(4), 0.0, 2),
+        (ReplyFilter::First(3), 0.0, 2),
+        (ReplyFilter::OneIn(4), 0.0, 1),
     ] {
         let setup = SyncSetup { reply_filter, duplicate_probability, ..setup.clone() };
         assert_eq!(sum_counts(setup, count_prompt_claims), expected_count, "{reply_filter:?}");
@@ -67,11 +69,12 @@ fn the_network_records_only_the_authentic_claims_that_a_relay_delivers() {
         let record = setup.run_sync();
         let is_relayed = |peer: &&PeerRecord| !peer.claims.is_empty();
         let expected_count = match relay_fault {
-            RelayFault::None | RelayFault::OmitOtherTips => 7,
-            RelayFault::OmitAllButOne => 1,
+            RelayFault::None | RelayFault::OmitOtherTips => 8,
+            // The entry's own claim is authentic.
+            RelayFault::OmitAllButOne | RelayFault::Forge => 1,
             _ => 0,
         };
-        assert_eq!(record.peers[1..].iter().filter(is_relayed).count(), expected_count, "{relay_fault}");
+        assert_eq!(record.peers.iter().filter(is_relayed).count(), expected_count, "{relay_fault}");
         assert_eq!(record.count_asked_peers(), 8);
     }
 }

@@ -150,7 +150,7 @@ impl SyncState {
             && 3 * self.count_idle_machines() <= draw_size.saturating_mul(2)
     }
 
-    fn count_idle_machines(&self) -> usize {
+    pub(super) fn count_idle_machines(&self) -> usize {
         self.table
             .machines()
             .values()

@@ -24,6 +24,8 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(400);
 /// The most relay requests for one claim, and the most unanswered ones to one source.
 const REQUEST_LIMIT: usize = 3;
 const SOURCE_REQUEST_LIMIT: usize = 2;
+/// With this many idle machines, every missing claim gets the full attempt after two windows.
+const IDLE_MACHINE_COUNT: usize = 3;
 
 #[derive(Debug)]
 struct Relay {
@@ -124,8 +126,15 @@ impl Relays {
         scheduler: &mut Scheduler,
         plan: &Plan,
     ) -> (Vec<(RequestId, Priority)>, bool) {
-        let is_unreachable = state.is_offline() || state.is_flooded();
-        if state.starts_with_hello() && !state.has_answer() && !is_unreachable && !state.has_ticket() {
+        // A sync that several idle machines answer is held up by dead or hostile peers, and by no overload.
+        let is_idle = state.count_idle_machines() >= IDLE_MACHINE_COUNT
+            && !state.may_be_loaded()
+            && !state.has_ticket();
+        let attempt_time = state.evidence().policy().claim_timeout.saturating_mul(2);
+        let times_all = state.is_offline()
+            || state.is_flooded()
+            || (is_idle && scheduler.is_due(state.verifier.timeouts(), attempt_time));
+        if state.starts_with_hello() && !state.has_answer() && !times_all && !state.has_ticket() {
             return (Vec::new(), true);
         }
         let claims = state.list_requests().filter(|(id, _, purpose)| {
@@ -137,7 +146,7 @@ impl Relays {
         for &id in &ids {
             let is_relayable = is_relayable(state, plan, id);
             let is_sent = state.table.entries()[&id].is_sent();
-            let is_direct = is_sent || !is_relayable || is_unreachable || direct_count > 0;
+            let is_direct = is_sent || !is_relayable || times_all || direct_count > 0;
             direct_count = direct_count.saturating_sub(usize::from(!is_sent && is_relayable));
             direct_ids.extend(is_direct.then_some(id));
             let mut is_lost = || {
@@ -154,7 +163,7 @@ impl Relays {
             let (entry, is_direct) = (&state.table.entries()[&id], direct_ids.contains(&id));
             let stage = if is_relayable(state, plan, id) { self.get_stage(id) } else { Stage::Omitted };
             let priority = match stage {
-                _ if is_unreachable || (is_direct && state.table.prefers_stream(entry)) => Priority::Timed,
+                _ if times_all || (is_direct && state.table.prefers_stream(entry)) => Priority::Timed,
                 Stage::Omitted if has_quorum => Priority::Timed,
                 Stage::Failed if has_quorum && !state.may_be_loaded() => Priority::Timed,
                 Stage::Pending if !is_direct => return None,
