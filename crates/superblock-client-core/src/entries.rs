@@ -1,7 +1,7 @@
 //! The search for an *entry*: a machine that has admitted the call. An entry is trusted for nothing.
 //!
 //! One hello goes to a random machine, and further ones only after silence. A long wait is the word of one machine, so up
-//! to three more are asked before the call sleeps or refuses.
+//! to three more are asked for a shorter one during it. A call refuses only if several machines have said so.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -10,16 +10,22 @@ use superblock_verifier::{Endpoint, RequestId, Timeouts};
 
 use crate::{
     requests::{PlainRequest, Protocol, RequestTable},
-    scheduler::{Need, Priority, Requester, SHORT_WAIT, Scheduler},
+    scheduler::{BUSY_DELAY, Need, Priority, Requester, SHORT_WAIT, Scheduler},
     sync::CandidateList,
 };
 
 /// The listed entries that are asked before the peers, which thus follow soon even if every listed entry is hostile.
 const LISTED_ENTRY_LIMIT: usize = 3;
-/// Until this many hellos by datagram are unanswered, each hedge doubles their number.
+/// The most hellos in one hedge of a new phone.
 const FAST_SEARCH_COUNT: usize = 4;
 /// The further hellos after a long wait. With 7 hostile entries of 24, all four are hostile in 0.3% of the calls.
 const SECOND_HELLO_COUNT: usize = 3;
+/// The bounds of their interval, which is a third of the wait. At five times the capacity, one hello per call fills most of a link.
+const SECOND_HELLO_INTERVALS: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(15));
+/// Silence may be an overload. The time for an answer grows by this much with the first hedge, and then doubles.
+const FIRST_BACKOFF: Duration = Duration::from_millis(300);
+/// A machine that has given this many waits is given up for any other that has answered.
+const WAIT_LIMIT: u32 = 4;
 /// The part of its timeout that a call needs after its admission, or a quarter if that is less.
 const SERVICE_DURATION: Duration = Duration::from_secs(2);
 /// With this many unreachable machines and no answer, the cause is no overload.
@@ -55,6 +61,11 @@ pub(crate) struct EntrySearch {
     /// The further hellos for the present tickets, and the due time of the earliest of those.
     second_hello_count: usize,
     due_time: Duration,
+    /// The driver's time from which the next of those may leave. It starts no step.
+    second_hello_time: Duration,
+    /// The hedges since the last answer to a hello, and the answers before them.
+    hedge_count: u32,
+    status_count: usize,
     rejected_machines: BTreeSet<Endpoint>,
 }
 
@@ -65,7 +76,9 @@ impl EntrySearch {
         let nodes = groups.into_iter().flat_map(|(first_index, candidates, limit)| {
             let mut nodes =
                 Vec::from_iter((first_index..).zip(candidates.iter().map(|node| node.replica_count.max(1))));
-            nodes.shuffle(generator);
+            if first_index > 0 || !list.is_shuffled {
+                nodes.shuffle(generator);
+            }
             nodes.sort_by_key(|(index, _)| candidates[index - first_index].is_remembered);
             nodes.into_iter().take(limit)
         });
@@ -77,6 +90,9 @@ impl EntrySearch {
             hello_ids: Vec::new(),
             second_hello_count: 0,
             due_time: Duration::ZERO,
+            second_hello_time: Duration::ZERO,
+            hedge_count: 0,
+            status_count: 0,
             rejected_machines: BTreeSet::new(),
         }
     }
@@ -174,6 +190,7 @@ impl EntrySearch {
         let (table, protocol) = requester.split_mut();
         let timeouts = protocol.timeouts_mut();
         self.hello_ids.retain(|id| table.entries().contains_key(id));
+        self.reject_deferring_entry(table);
         let entry = self.list_entries(table, timeouts).next();
         if let Some(endpoint) = entry {
             self.cancel_hellos(requester);
@@ -185,24 +202,41 @@ impl EntrySearch {
         };
         let now = timeouts.clock().elapsed();
         scheduler.wake_at(timeouts.clock().now() + (due_time - now));
+        let has_several_tickets = |count| {
+            table.machines().values().filter(|machine| machine.get_due_time(now).is_some()).count() > count
+        };
+        let (has_two_tickets, has_all_tickets) =
+            (has_several_tickets(1), has_several_tickets(SECOND_HELLO_COUNT));
         if std::mem::replace(&mut self.due_time, due_time) <= now {
-            self.second_hello_count = 0;
+            self.second_hello_count = self.second_hello_count.min(SECOND_HELLO_COUNT - 1);
             self.cancel_hellos(requester);
         }
         let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
-        // A machine can split a long wait into short ones.
-        let is_long = due_time - if self.second_hello_count == 0 { queued_at } else { now } > SHORT_WAIT;
-        let wait_limit = ((due_time - now) / 2).min(latest_time.saturating_sub(now));
-        if self.second_hello_count < SECOND_HELLO_COUNT
-            && (is_long || due_time > latest_time)
-            && self.send_hellos(requester, scheduler, Some(wait_limit))
+        if due_time > latest_time {
+            // Silence is no evidence of an overload, so these hellos have no limit and are hedged.
+            let is_confirmed =
+                has_all_tickets || (has_two_tickets && self.hello_ids.len() > SECOND_HELLO_COUNT);
+            if !is_confirmed && self.send_hellos(requester, scheduler, None) {
+                return Admission::Pending;
+            }
+        } else if self.second_hello_count < SECOND_HELLO_COUNT
+            // A machine can split a long wait into short ones.
+            && due_time - if self.second_hello_count == 0 { queued_at } else { now } > SHORT_WAIT
         {
-            return Admission::Pending;
+            let (count, wait_limit) = (self.second_hello_count, (due_time - now) / 2);
+            if self.second_hello_time <= now {
+                self.send_hellos(requester, scheduler, Some(wait_limit));
+            }
+            if self.second_hello_count > count {
+                let (shortest, longest) = SECOND_HELLO_INTERVALS;
+                self.second_hello_time = now + ((due_time - queued_at) / 3).clamp(shortest, longest);
+            }
         }
         let (table, protocol) = requester.split_mut();
         let timeouts = protocol.timeouts_mut();
+        let service_time = if due_time > latest_time { BUSY_DELAY } else { Duration::ZERO };
         let late_times =
-            self.hello_ids.iter().map(|id| scheduler.find_late_time(table, timeouts, *id, Duration::ZERO));
+            self.hello_ids.iter().map(|id| scheduler.find_late_time(table, timeouts, *id, service_time));
         if !scheduler.is_due(timeouts, late_times.max().unwrap_or_default()) {
             return Admission::Pending;
         }
@@ -214,6 +248,16 @@ impl EntrySearch {
         }
     }
 
+    fn reject_deferring_entry(&mut self, table: &RequestTable) {
+        let machines = table.machines().iter();
+        let (deferring, others): (Vec<_>, Vec<_>) = machines
+            .filter(|(endpoint, machine)| machine.greeting.is_some() && !self.is_rejected(**endpoint))
+            .partition(|(_, machine)| machine.queued_at.is_some() && machine.wait_count >= WAIT_LIMIT);
+        if !others.is_empty() {
+            self.rejected_machines.extend(deferring.into_iter().map(|(endpoint, _)| *endpoint));
+        }
+    }
+
     /// Returns whether a machine was left to ask.
     fn send_hellos<R: Requester>(
         &mut self,
@@ -221,12 +265,18 @@ impl EntrySearch {
         scheduler: &mut Scheduler,
         wait_limit: Option<Duration>,
     ) -> bool {
-        let (table, ids) = (&*requester.split_mut().0, self.hello_ids.clone());
-        let count = match (wait_limit, ids.len()) {
-            (None, count @ ..FAST_SEARCH_COUNT) => count + 1,
-            // A new phone's list may be years old, and one live peer can replace it.
-            (None, _) if !scheduler.profile().has_used_datagrams && !table.has_datagram_answer() => 4,
-            _ => 1,
+        let (table, ids, profile) = (&*requester.split_mut().0, self.hello_ids.clone(), scheduler.profile());
+        if std::mem::replace(&mut self.status_count, table.status_count()) < table.status_count() {
+            self.hedge_count = self.hedge_count.min(1);
+        }
+        // A new phone's list may be years old, and one live peer can replace it.
+        let is_new = !profile.has_used_datagrams && !profile.defers_datagrams && table.status_count() == 0;
+        let (count, service_time) = match (wait_limit, is_new) {
+            (Some(_), _) => (1, Duration::ZERO),
+            (None, true) => ((ids.len() + 1).min(FAST_SEARCH_COUNT), Duration::ZERO),
+            (None, false) => {
+                (1 + usize::from(ids.len() == 2), FIRST_BACKOFF * ((1 << self.hedge_count.min(5)) - 1))
+            }
         };
         let count = if self.uses_datagrams && !scheduler.profile().defers_datagrams && !table.is_udp_blocked()
         {
@@ -238,11 +288,16 @@ impl EntrySearch {
             table.get_machine(endpoint).greeting.is_none()
                 && ids.iter().all(|id| table.entries()[id].endpoint != endpoint)
         });
-        if candidates.is_empty() && wait_limit.is_some() {
+        if candidates.is_empty() && (wait_limit.is_some() || ids.is_empty()) {
             return false;
         }
-        let priority = if self.position == 0 { Priority::Normal } else { Priority::Fallback };
-        let need = Need { candidates: &candidates, ..Need::new(&ids, priority) };
+        let priority = match wait_limit {
+            // The silence after such a hello is an answer, and no loss.
+            Some(_) => Priority::Once,
+            None if self.position == 0 => Priority::Normal,
+            None => Priority::Fallback,
+        };
+        let need = Need { candidates: &candidates, service_time, ..Need::new(&ids, priority) };
         scheduler.serve_need(requester, need, |requester, endpoint| {
             self.record_choice(endpoint);
             self.second_hello_count += usize::from(wait_limit.is_some());
@@ -257,6 +312,7 @@ impl EntrySearch {
         });
         // The first machine of a hedge can get a connect. The next connect then goes to the other address family.
         if let Some(id) = self.hello_ids.get(ids.len()).filter(|_| wait_limit.is_none()) {
+            self.hedge_count += 1;
             let has_connection = requester.split_mut().0.entries()[id].has_connection();
             self.replica_offset += (candidates.len() + usize::from(has_connection)) % 2;
         }

@@ -353,10 +353,7 @@ impl Network<'_> {
             self.record_complaint(id.endpoint, complaint);
         }
         // The reply to a round can have a claim too.
-        let is_round = unpack_requests(&request).iter().any(|request| {
-            matches!(request, Request::Opening(_) | Request::Proof { .. } | Request::Ancestry { .. })
-        });
-        if is_claim_request(&request) || (is_round && self.machine.is_drawn(id.endpoint)) {
+        if is_claim_request(&request) || (is_round(&request) && self.machine.is_drawn(id.endpoint)) {
             self.records[id.endpoint.peer].asked_time.get_or_insert(self.now);
         }
         let connection =

@@ -146,7 +146,13 @@ impl SyncSetup {
         let stored = self.stored.as_ref().filter(|_| is_returning).cloned();
         let mut others = (self.peers.len()..self.count_nodes()).map(|index| self.build_candidate(index));
         let monitors = others.by_ref().take(self.monitors.len()).collect();
-        let list = CandidateList { peers: candidates, monitors, entries: others.collect(), version: None };
+        let list = CandidateList {
+            peers: candidates,
+            monitors,
+            entries: others.collect(),
+            version: None,
+            is_shuffled: false,
+        };
         create(self.consensus.clone(), options, list, stored, unix_time, random.random())
     }
 

@@ -70,7 +70,7 @@ pub(crate) struct Machine {
     cookie: Option<TimedCookie>,
     /// Whether its cookie is from an earlier state machine, and may be for another address.
     is_inherited: bool,
-    wait_count: u32,
+    pub(crate) wait_count: u32,
     /// The driver's time of its first wait since it last answered a request that needs admission.
     pub(crate) queued_at: Option<Duration>,
     /// Set once it has answered a hello or given a ticket. The tip is removed by a wait.

@@ -30,10 +30,12 @@ use crate::requests::{Carrier, Protocol, RequestTable};
 /// A ticket with at most this wait is no reason to ask another machine.
 pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(500);
 /// A busy node can keep a request queued for this long.
-pub(crate) const BUSY_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const BUSY_DELAY: Duration = Duration::from_millis(1200);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The losses of a need after which it tries the other carrier, and between those tries.
 const CARRIER_LOSS_COUNT: u32 = 3;
+/// The same once a datagram has reported an overload. A connection costs a node as much as three syncs.
+const BUSY_CARRIER_LOSS_COUNT: u32 = 6;
 /// The further tokens for a connect, or one less to a further machine. The kernel repeats an unanswered SYN.
 const CARRIER_TOKEN_COUNT: u32 = 2;
 /// The first such connect is abandoned after this time, just before its next SYN. It doubles for each further one.
@@ -361,6 +363,14 @@ impl Scheduler {
         self.repeat_count += u32::from(loss_count > 0);
         // The machine of the last connect may be dead, so a further machine gets one sooner.
         let interval = match (is_udp_proven, self.has_added_carrier, !need.candidates.is_empty()) {
+            (true, false, _)
+                if table
+                    .machines()
+                    .values()
+                    .any(|machine| machine.is_busy && machine.has_datagram_answer) =>
+            {
+                BUSY_CARRIER_LOSS_COUNT
+            }
             (false, false, _) | (false, true, true) => 1,
             (true, true, true) => CARRIER_LOSS_COUNT - 1,
             _ => CARRIER_LOSS_COUNT,

@@ -15,6 +15,8 @@ pub struct CandidateList {
     /// The list's version, if the caller can fetch a newer one. A sync whose monitors or entry name one then
     /// [ends before its draw](super::SyncMachine::list_newer_sources).
     pub version: Option<u64>,
+    /// Whether `peers` are in random order. They then become entries in that order, so an honest entry is asked for its claim too.
+    pub is_shuffled: bool,
 }
 
 impl From<Vec<Candidate>> for CandidateList {

@@ -81,6 +81,7 @@ impl Client {
         let accepts_newer_list = !*has_requested_list && !roles.monitors.is_empty();
         candidate_list.version =
             self.get_list_rules().find_known_version(state).filter(|_| accepts_newer_list);
+        candidate_list.is_shuffled = true;
         let candidates = candidate_list.peers.clone();
         let mut options = self.build_sync_options(deadline);
         options.peer_count = options.peer_count.saturating_add(additional_peer_count);

@@ -143,7 +143,7 @@ impl Session {
         let (mut peers, [monitor_count, entry_count]) = (self.list_candidates(), self.role_counts);
         let entries = peers.split_off(peers.len() - entry_count);
         let monitors = peers.split_off(peers.len() - monitor_count);
-        CandidateList { peers, monitors, entries, version: None }
+        CandidateList { peers, monitors, entries, version: None, is_shuffled: false }
     }
 
     /// Returns one candidate per key, in the order of their indexes. None is remembered.

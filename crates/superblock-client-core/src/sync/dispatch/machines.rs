@@ -9,6 +9,7 @@ use superblock_verifier::{
     ATTEMPT_DATAGRAM_COUNT, ClaimRecord, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex,
     WIDE_SAMPLE_SIZE, Window,
 };
+use superblock_wire::message::shorten_hash;
 
 use super::state::{Purpose, SyncState};
 use crate::{
@@ -120,10 +121,17 @@ impl SyncState {
     /// Returns whether fewer than half of the peers that have answered are on the chain of `tip`, as far as their claims show.
     pub(super) fn is_disputed(&self, tip: TipIndex) -> bool {
         let evidence = self.evidence();
+        // The first test of each comparison avoids a scan of all claims.
+        let extends = |ancestor, claim: &ClaimRecord| {
+            let (block, other) = (evidence.get_tip(ancestor), evidence.get_tip(claim.tip));
+            (claim.ancestors.contains(&(block.block().height, shorten_hash(&block.block().hash)))
+                || other.proof().is_some()
+                || !other.walk().headers().is_empty())
+                && evidence.is_recent_ancestor(ancestor, claim.tip)
+        };
+        let own_claim = evidence.list_claims(tip).next();
         let is_near = |claim: &&ClaimRecord| {
-            claim.tip == tip
-                || evidence.is_recent_ancestor(tip, claim.tip)
-                || evidence.is_recent_ancestor(claim.tip, tip)
+            claim.tip == tip || extends(tip, claim) || own_claim.is_some_and(|own| extends(claim.tip, own))
         };
         let count_peers = |claims: &mut dyn Iterator<Item = &ClaimRecord>| {
             BTreeSet::from_iter(claims.map(|claim| claim.peer)).len()
@@ -150,7 +158,7 @@ impl SyncState {
             && 3 * self.count_idle_machines() <= draw_size.saturating_mul(2)
     }
 
-    pub(super) fn count_idle_machines(&self) -> usize {
+    fn count_idle_machines(&self) -> usize {
         self.table
             .machines()
             .values()
@@ -191,12 +199,17 @@ impl SyncState {
         self.list_requests().any(|(_, entry, purpose)| self.is_overdue(entry, purpose))
     }
 
-    /// Returns whether a machine of `peer` has given tickets instead of data for as long as a round's timeout.
-    pub(super) fn has_lasting_wait(&self, peer: PeerIndex) -> bool {
+    /// Returns whether the peer of `claim` has given tickets instead of data for as long as a round's timeout. A first ticket
+    /// that is due before the deadline is awaited. A loaded network, or an attested tip, shows that the wait is honest.
+    pub(super) fn has_lasting_wait(&self, claim: &ClaimRecord) -> bool {
         let latest_start = self.clock().elapsed().checked_sub(self.evidence().policy().request_timeout);
-        self.list_machines(peer).any(|endpoint| {
-            self.table.get_machine(endpoint).queued_at.is_some_and(|time| Some(time) <= latest_start)
-        })
+        let is_lasting = self.list_machines(claim.peer).any(|endpoint| {
+            let machine = self.table.get_machine(endpoint);
+            let is_awaited = |time| machine.wait_count == 1 && time < self.options.deadline;
+            machine.queued_at.is_some_and(|time| Some(time) <= latest_start)
+                && !machine.get_due_time(self.clock().elapsed()).is_some_and(is_awaited)
+        });
+        is_lasting && !self.may_be_loaded() && !self.evidence().is_attested_block(claim.tip)
     }
 
     /// Returns whether half of a widened sample is known not to serve `tip`. A stall of any other tip could not let
@@ -277,7 +290,7 @@ impl SyncState {
         let services = self.evidence().list_claims(tip).map(|claim| match claim.state {
             _ if !self.is_slow(claim.peer) => Service::Prompt,
             // It never times out, but a sync stops waiting for it.
-            ClaimState::Standing if !self.is_loaded && self.has_lasting_wait(claim.peer) => Service::Stalled,
+            ClaimState::Standing if self.has_lasting_wait(claim) => Service::Stalled,
             ClaimState::Standing => Service::Slow,
             // A late claim that has lost its timeouts is still examined for as long as it is served promptly.
             _ if !self.evidence().has_expired(claim) && !self.has_overdue_round(claim.peer) => {

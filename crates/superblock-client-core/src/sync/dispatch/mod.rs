@@ -186,9 +186,16 @@ impl Dispatcher {
                 needs_entry |= !fetch.send_requests(state, scheduler);
             }
         }
-        if needs_entry && self.seek_entry(state) == Admission::Exhausted {
-            self.relays.record_lack_of_entries(&mut self.scheduler);
-        } else if !needs_entry {
+        if needs_entry {
+            // The machines that are left to ask may all be dead.
+            let end_time = state.evidence().policy().claim_timeout.saturating_mul(2);
+            let is_idle = state.has_answer() && !state.may_be_loaded() && !state.has_ticket();
+            if self.seek_entry(state) == Admission::Exhausted
+                || (is_idle && self.scheduler.is_due(state.verifier.timeouts(), end_time))
+            {
+                self.relays.record_lack_of_entries(&mut self.scheduler);
+            }
+        } else {
             state.entries.cancel_hellos(&mut (&mut state.table, &mut state.verifier));
         }
         claims::send_claim_requests(state, &mut self.scheduler, &claim_needs);

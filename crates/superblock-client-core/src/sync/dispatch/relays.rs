@@ -24,8 +24,6 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(400);
 /// The most relay requests for one claim, and the most unanswered ones to one source.
 const REQUEST_LIMIT: usize = 3;
 const SOURCE_REQUEST_LIMIT: usize = 2;
-/// With this many idle machines, every missing claim gets the full attempt after two windows.
-const IDLE_MACHINE_COUNT: usize = 3;
 
 #[derive(Debug)]
 struct Relay {
@@ -50,6 +48,7 @@ enum Stage {
 pub(super) struct Relays {
     relays: Vec<Relay>,
     has_started: bool,
+    has_seen_load: bool,
     /// The claims whose stage is [`Stage::Failed`], and those that lacked a source in the last step.
     failed_ids: Vec<RequestId>,
     sourceless_ids: Vec<RequestId>,
@@ -85,6 +84,11 @@ impl Relays {
 
     /// Judges the requests that have ended, and marks the peers that they show to be silent.
     pub(super) fn record_answers(&mut self, state: &mut SyncState) {
+        // The idle machines are heard first. Their omissions say nothing once others turn out to be busy.
+        if state.may_be_loaded() && !std::mem::replace(&mut self.has_seen_load, true) {
+            self.relays.retain(|relay| relay.is_credible.is_none());
+            self.failed_ids.clear();
+        }
         // A request that has got a ticket is opened again once that is due.
         let is_deferred =
             |relay: &mut Relay| state.table.entries().get(&relay.id).is_some_and(|entry| entry.is_deferred);
@@ -103,9 +107,10 @@ impl Relays {
                 state.entries.reject_entry(relay.source);
                 relay.claim_ids.clear();
             }
-            // An idle node on a fork has a reason to omit the claims of loaded ones.
+            // An idle node on a fork has a reason to omit the claims of loaded ones, and an overloaded one loses most.
+            let is_busy = state.table.get_machine(relay.source).is_busy;
             relay.is_credible = Some(
-                has_most_claims || !state.may_be_loaded() || state.table.get_machine(relay.source).is_busy,
+                has_most_claims || !state.may_be_loaded() || (is_busy && 4 * count >= relay.claim_ids.len()),
             );
         }
         let claims = state.list_requests().filter(|(id, entry, _)| {
@@ -126,15 +131,8 @@ impl Relays {
         scheduler: &mut Scheduler,
         plan: &Plan,
     ) -> (Vec<(RequestId, Priority)>, bool) {
-        // A sync that several idle machines answer is held up by dead or hostile peers, and by no overload.
-        let is_idle = state.count_idle_machines() >= IDLE_MACHINE_COUNT
-            && !state.may_be_loaded()
-            && !state.has_ticket();
-        let attempt_time = state.evidence().policy().claim_timeout.saturating_mul(2);
-        let times_all = state.is_offline()
-            || state.is_flooded()
-            || (is_idle && scheduler.is_due(state.verifier.timeouts(), attempt_time));
-        if state.starts_with_hello() && !state.has_answer() && !times_all && !state.has_ticket() {
+        let is_unreachable = state.is_offline() || state.is_flooded();
+        if state.starts_with_hello() && !state.has_answer() && !is_unreachable && !state.has_ticket() {
             return (Vec::new(), true);
         }
         let claims = state.list_requests().filter(|(id, _, purpose)| {
@@ -146,7 +144,7 @@ impl Relays {
         for &id in &ids {
             let is_relayable = is_relayable(state, plan, id);
             let is_sent = state.table.entries()[&id].is_sent();
-            let is_direct = is_sent || !is_relayable || times_all || direct_count > 0;
+            let is_direct = is_sent || !is_relayable || is_unreachable || direct_count > 0;
             direct_count = direct_count.saturating_sub(usize::from(!is_sent && is_relayable));
             direct_ids.extend(is_direct.then_some(id));
             let mut is_lost = || {
@@ -163,7 +161,7 @@ impl Relays {
             let (entry, is_direct) = (&state.table.entries()[&id], direct_ids.contains(&id));
             let stage = if is_relayable(state, plan, id) { self.get_stage(id) } else { Stage::Omitted };
             let priority = match stage {
-                _ if times_all || (is_direct && state.table.prefers_stream(entry)) => Priority::Timed,
+                _ if is_unreachable || (is_direct && state.table.prefers_stream(entry)) => Priority::Timed,
                 Stage::Omitted if has_quorum => Priority::Timed,
                 Stage::Failed if has_quorum && !state.may_be_loaded() => Priority::Timed,
                 Stage::Pending if !is_direct => return None,
@@ -244,7 +242,7 @@ impl Relays {
         !self.sourceless_ids.is_empty()
     }
 
-    /// Lets the claims that have found no source go directly, because no machine is left to become an entry.
+    /// Lets the claims that have found no source go directly, because no further machine becomes an entry.
     pub(super) fn record_lack_of_entries(&mut self, scheduler: &mut Scheduler) {
         if !self.sourceless_ids.is_empty() {
             self.failed_ids.append(&mut self.sourceless_ids);

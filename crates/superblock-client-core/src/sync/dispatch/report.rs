@@ -171,7 +171,7 @@ impl SyncState {
             let failure_counts =
                 entries.filter(|entry| entry.endpoint.peer == index).map(|entry| entry.remote_failure_count);
             evidence.list_peer_claims(peer).any(|claim| {
-                evidence.has_expired(claim) || (self.has_lasting_wait(peer) && self.is_disputed(claim.tip))
+                evidence.has_expired(claim) || (self.has_lasting_wait(claim) && self.is_disputed(claim.tip))
             }) || failure_counts.sum::<u32>() >= TIMEOUT_FAILURE_COUNT
                 || plan.known_tip_peers.contains(&peer)
         });
