@@ -78,6 +78,9 @@ pub struct SyncMachine {
     random_policy: Option<dispatch::RandomPolicy>,
     /// The timeouts since a suspension was noticed. Until the last, the queued claims are read for the next sync.
     drain_timeout_count: Option<u8>,
+    /// A tip that was verified while connections owed replies, and the timeouts since then. Until the last, those replies are
+    /// read, because one may hold a claim.
+    pending_adoption: Option<(Box<VerifiedChain>, u8)>,
     is_finished: bool,
     /// The time since the creation at which the driver's time was last zero.
     resumed_at: Duration,
@@ -181,6 +184,7 @@ impl SyncMachine {
             #[cfg(feature = "random-policy")]
             random_policy: None,
             drain_timeout_count: None,
+            pending_adoption: None,
             is_finished: false,
             resumed_at: Duration::ZERO,
             outcome: None,
@@ -305,6 +309,9 @@ impl SyncMachine {
         self.queued_at = queue_end.map(|_| now);
         let is_over = now >= self.state.options.deadline || self.state.is_over_budget();
         match (result, queue_end) {
+            (Some(Ok(chain)), _) if self.state.has_connection() => {
+                self.pending_adoption = Some((chain.into(), 0))
+            }
             (Some(result), _) => self.finish(result),
             (None, Some((_, is_late))) if is_late || is_over => self.finish(Err(UndecidedReason::Overloaded)),
             _ if is_over => self.finish(Err(self.state.explain_deadline(&self.plan))),
@@ -383,6 +390,13 @@ impl StateMachine for SyncMachine {
             }
             return;
         }
+        if let Some((chain, timeout_count)) = self.pending_adoption.take() {
+            return match timeout_count + u8::from(is_timeout) {
+                DRAIN_TIMEOUT_COUNT if self.permits_adoption(chain.tip().hash) => self.finish(Ok(*chain)),
+                DRAIN_TIMEOUT_COUNT => self.advance(true),
+                count => self.pending_adoption = Some((chain, count)),
+            };
+        }
         if !had_answer && self.state.verifier.has_answer() {
             dispatch::replace_failed_requests(&mut self.state);
             has_news = true;
@@ -415,9 +429,11 @@ impl StateMachine for SyncMachine {
     }
 
     fn poll_timeout(&self) -> Duration {
-        let time = match self.drain_timeout_count {
-            Some(_) => self.state.clock().elapsed(),
-            None => self.sleep_end.unwrap_or(self.state.clock().wake_time()).min(self.state.options.deadline),
+        let time = match self.drain_timeout_count.is_some() || self.pending_adoption.is_some() {
+            true => self.state.clock().elapsed(),
+            false => {
+                self.sleep_end.unwrap_or(self.state.clock().wake_time()).min(self.state.options.deadline)
+            }
         };
         time.saturating_sub(self.resumed_at)
     }

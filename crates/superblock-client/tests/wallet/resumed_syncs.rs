@@ -159,6 +159,31 @@ async fn claim_that_is_queued_when_other_peers_complete_a_query_stands() {
     }
 }
 
+/// The claim of `peers[0]` arrives after its window, at the time at which a sync without it adopts the others' fork.
+#[tokio::test(start_paused = true)]
+async fn late_claim_that_is_queued_when_a_sync_decides_stands() {
+    let (round_trip, fork) =
+        (Duration::from_millis(100), build_prover(build_branch("fork", TIP_HEIGHT, TIP_HEIGHT + 50)));
+    let run_sync = async |arrival_time: Duration| {
+        let network = TestNetwork::new(8);
+        network.set_round_trip(round_trip);
+        network.set_prover(&fork);
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 200));
+        network.peers[0].set_behavior(move |request| match request {
+            Request::Claim => Reaction::AnswerAfter(arrival_time - 2 * round_trip),
+            _ => Reaction::Answer,
+        });
+        let report = network.open_with_options(network.build_tcp_options()).sync(TIMEOUT).await.unwrap();
+        (report.result.map(|verified| verified.tip) == Ok(fork.tip()), report.elapsed)
+    };
+    for _ in 0..24 {
+        let (is_fork, decision_time) = run_sync(2 * TIMEOUT).await;
+        assert!(is_fork);
+        let (is_fork, elapsed) = run_sync(decision_time).await;
+        assert!(!is_fork || elapsed < decision_time);
+    }
+}
+
 /// The sync draws one of two peers. If that is the lagging one, only the resend resolves the other one's name.
 #[cfg(target_os = "linux")]
 #[tokio::test]
