@@ -19,7 +19,7 @@ pub(super) enum EntryState {
 }
 
 pub(super) struct EntryStep {
-    search: EntrySearch,
+    pub(super) search: EntrySearch,
     order: Vec<usize>,
     /// Whether a due ticket has been presented on a connection. A node books a call only then, and can defer it again.
     has_presented_ticket: bool,

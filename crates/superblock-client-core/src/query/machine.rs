@@ -185,6 +185,9 @@ impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
 
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
         self.add_evidence(&input);
+        if let (Some(step), Input::ReplicaCount { peer, count }) = (&mut self.entry_step, &input) {
+            step.search.add_replicas(*peer, *count);
+        }
         let wait_end = self.due_time.unwrap_or_default().min(now);
         self.queued_duration += wait_end.saturating_sub(self.exchanges.get_clock().elapsed());
         self.drain_timeout_count += u8::from(self.is_draining() && input == Input::Timeout);

@@ -78,7 +78,9 @@ impl Client {
         if roles.monitors.is_empty() {
             state.peer_memory.annotate_candidates(&mut candidate_list.peers, unix_time);
         }
-        let accepts_newer_list = !*has_requested_list && !roles.monitors.is_empty();
+        // An entry's word is not worth a round trip soon after a download has failed.
+        let accepts_newer_list = !*has_requested_list
+            && (!roles.monitors.is_empty() || state.peer_memory.is_list_retry_due(unix_time));
         candidate_list.version =
             self.get_list_rules().find_known_version(state).filter(|_| accepts_newer_list);
         candidate_list.is_shuffled = true;

@@ -177,3 +177,76 @@ async fn follower_polls_busy_nodes_rarely_and_resumes_when_they_are_idle() {
     count_polls(false, 20).await;
     assert!(count_polls(false, 20).await >= 20);
 }
+
+/// Builds the options with datagrams, and those of a phone that knows that it has none.
+const SYNC_TRANSPORTS: [fn(&TestNetwork) -> ClientOptions; 2] = [TestNetwork::build_options, |network| {
+    let mut options = network.build_tcp_options();
+    options.sync.direct_peer_count = 1;
+    options
+}];
+
+fn count_hellos(network: &TestNetwork) -> usize {
+    network.list_datagrams().iter().filter(|request| matches!(request, DatagramRequest::Hello { .. })).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn sync_reports_its_wait_before_and_after() {
+    for build_options in SYNC_TRANSPORTS {
+        let network = create_network();
+        set_wait(&network.peers, WAIT);
+        let (client, waits) = open_with_waits(&network, build_options(&network));
+        let report = run_during_wait(&network, client.sync(TIMEOUT)).await.0.unwrap();
+        assert!(report.result.is_ok(), "{report:?}");
+        assert_near(waits.lock().unwrap()[0], WAIT);
+        let queued_ms = serde_json::to_value(&report).unwrap()["queued_ms"].as_f64().unwrap();
+        assert_near(Duration::from_secs_f64(queued_ms / 1000.0), WAIT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_sync_refuses_at_once_and_its_retry_keeps_the_ticket() {
+    for build_options in SYNC_TRANSPORTS {
+        let network = create_network();
+        set_wait(&network.peers, WAIT);
+        let client = network.open_with_options(build_options(&network));
+        let report = client.sync(WAIT / 2).await.unwrap();
+        assert_eq!((&report.result, report.network_failure), (&Err(UndecidedReason::Overloaded), None));
+        assert!(report.elapsed < 3 * SECOND, "{report:?}");
+        assert_near(report.elapsed + report.retry_after.unwrap(), WAIT);
+
+        sleep(report.retry_after.unwrap()).await;
+        let hello_count = count_hellos(&network);
+        let report = client.sync(WAIT / 2).await.unwrap();
+        assert!(report.result.is_ok() && report.elapsed < SECOND, "{report:?}");
+        assert_eq!(count_hellos(&network), hello_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspended_call_keeps_its_ticket() {
+    let network = create_network();
+    set_wait(&network.peers, WAIT);
+    let client = network.open_client();
+    let (synced, sent, hello_count) =
+        tokio::join!(client.sync(TIMEOUT), client.send(PAYMENT, TIMEOUT), async {
+            sleep(5 * SECOND).await;
+            network.clock.suspend_for(60);
+            set_wait(&network.peers, Duration::ZERO);
+            network.peers.iter().for_each(|peer| *peer.start_time.lock().unwrap() -= 60 * SECOND);
+            count_hellos(&network)
+        });
+    assert!(synced.unwrap().result.is_ok() && sent.unwrap().accepted_peer_count == 8);
+    assert_eq!(count_hellos(&network), hello_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overloaded_follower_sends_nothing_until_its_ticket_is_due() {
+    let network = create_network();
+    set_wait(&network.peers, WAIT);
+    let client = network.open_client();
+    let (mut follower, start) = (client.follow(SECOND, WAIT / 2), Instant::now());
+    let updates = async { [follower.wait_for_update().await, follower.wait_for_update().await] };
+    let reasons = run_during_wait(&network, updates).await.0.map(|update| update.unwrap().result.err());
+    assert_eq!(reasons, [Some(UndecidedReason::Overloaded), None]);
+    assert_near(start.elapsed(), WAIT);
+}

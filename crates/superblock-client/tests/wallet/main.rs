@@ -4,6 +4,7 @@ mod admission;
 mod blocks;
 mod datagrams;
 mod denials;
+mod early_lists;
 mod follow;
 mod hostile_peers;
 mod local_failures;

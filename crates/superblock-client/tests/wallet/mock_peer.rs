@@ -72,6 +72,8 @@ pub struct MockPeer {
     pub monitors: Mutex<Vec<Weak<MockPeer>>>,
     /// It answers each client that accepts waits with a ticket for this time, until then.
     pub admission_time: Mutex<Option<Instant>>,
+    /// The origin of the times in its cookies.
+    pub start_time: Mutex<Instant>,
     pub is_busy: AtomicBool,
     pub connection_count: AtomicU64,
     pub open_connection_count: AtomicU64,
@@ -208,6 +210,7 @@ impl MockPeer {
             monitors: Mutex::default(),
             is_ready: AtomicBool::new(true),
             admission_time: Mutex::default(),
+            start_time: Instant::now().into(),
             is_busy: AtomicBool::new(false),
             connection_count: AtomicU64::new(0),
             open_connection_count: AtomicU64::new(0),
@@ -259,7 +262,7 @@ impl MockPeer {
         let responder = DatagramResponder::new(genesis_hash, self.key_pair.clone(), [0; 16]);
         let replies = responder.respond_to_datagram(
             self,
-            Duration::ZERO,
+            self.start_time.lock().unwrap().elapsed(),
             SocketAddr::from(([127, 0, 0, 1], 1)),
             datagram,
         );

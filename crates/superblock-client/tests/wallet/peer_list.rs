@@ -1,4 +1,4 @@
-//! The signed list of peers.
+//! The signed list of peers. `early_lists.rs` has the download before the draw.
 
 use std::{
     collections::BTreeSet,
@@ -9,20 +9,33 @@ use std::{
 };
 
 use superblock_client::{Client, ClientOptions, Hash, PeerAddress, SyncReport};
-use superblock_wire::{KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, PeerList, Request};
+use superblock_wire::{
+    EntryStatus, KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, PeerList, Request, datagram::DatagramReply,
+};
 
 use crate::support::*;
 
-const PUBLISHER_KEY_BYTE: u8 = 200;
+pub const PUBLISHER_KEY_BYTE: u8 = 200;
 
-struct ListedNetwork {
-    network: TestNetwork,
-    addresses: Vec<PeerAddress>,
+pub struct ListedNetwork {
+    pub network: TestNetwork,
+    pub addresses: Vec<PeerAddress>,
 }
 
 impl ListedNetwork {
-    /// Returns 32 peers, of which the network file lists the first `shipped_count`.
+    /// Like [`Self::new_with_hellos`], but every entry hides its list's version, so a wallet learns of a list only after its draw.
     fn new(shipped_count: usize) -> Self {
+        let listed = Self::new_with_hellos(shipped_count);
+        listed
+            .network
+            .peers
+            .iter()
+            .for_each(|peer| peer.set_datagram_filter(|_, reply| Some(remove_list_version(reply))));
+        listed
+    }
+
+    /// Returns 32 peers, of which the network file lists the first `shipped_count`.
+    pub fn new_with_hellos(shipped_count: usize) -> Self {
         let mut network = TestNetwork::new(32);
         network.set_round_trip(Duration::from_millis(100));
         let addresses = network.network_file.peers.clone();
@@ -31,7 +44,7 @@ impl ListedNetwork {
         Self { network, addresses }
     }
 
-    fn sign_list(&self, key_byte: u8, version: u64, listed: Range<usize>) -> Vec<u8> {
+    pub fn sign_list(&self, key_byte: u8, version: u64, listed: Range<usize>) -> Vec<u8> {
         self.sign_rotated_list(&[key_byte], version, listed)
     }
 
@@ -45,7 +58,7 @@ impl ListedNetwork {
         list.sign_with_rotations(genesis_hash, keys.last().unwrap(), rotations.collect()).unwrap().to_toml()
     }
 
-    fn delay_lists(&self, servers: Range<usize>, delay: Duration) {
+    pub fn delay_lists(&self, servers: Range<usize>, delay: Duration) {
         for peer in &self.network.peers[servers] {
             peer.set_behavior(move |request| match request {
                 Request::NamedPeerList => Reaction::AnswerAfter(delay),
@@ -72,30 +85,39 @@ impl ListedNetwork {
         offset.store(if offset.load(Ordering::Relaxed) > 0 { -50_000 } else { 50_000 }, Ordering::Relaxed);
     }
 
-    fn serve_list(&self, servers: Range<usize>, named_version: u64, bytes: &[u8]) {
+    pub fn serve_list(&self, servers: Range<usize>, named_version: u64, bytes: &[u8]) {
         for peer in &self.network.peers[servers] {
             *peer.peer_list.lock().unwrap() = (named_version, Some(bytes.to_vec()));
         }
     }
 
-    fn publish_list(&self, version: u64, listed: Range<usize>) {
+    pub fn publish_list(&self, version: u64, listed: Range<usize>) {
         self.serve_list(0..32, version, &self.sign_list(PUBLISHER_KEY_BYTE, version, listed));
     }
 
-    fn stop_peers(&self, stopped: Range<usize>) {
+    pub fn stop_peers(&self, stopped: Range<usize>) {
         self.network.peers[stopped].iter().for_each(|peer| peer.set_behavior(|_| Reaction::Ignore));
     }
 
     /// Opens the state file anew, and asserts a verified sync with the peers `expected`. Returns its duration.
-    async fn expect_peers(&self, expected: Range<usize>) -> Duration {
+    pub async fn expect_peers(&self, expected: Range<usize>) -> Duration {
         let report = self.network.open_client().sync(TIMEOUT).await.unwrap();
         assert!(report.result.is_ok(), "{report:?}");
         assert_eq!(list_indexes(&report), expected.collect());
         report.elapsed
     }
 
-    fn count_list_requests(&self) -> usize {
+    pub fn count_list_requests(&self) -> usize {
         self.network.count_requests(|request| *request == Request::NamedPeerList)
+    }
+}
+
+fn remove_list_version(reply: Vec<u8>) -> Vec<u8> {
+    match DatagramReply::decode(&reply) {
+        Some(DatagramReply::Hello { tag, status }) => {
+            DatagramReply::Hello { tag, status: EntryStatus { list_version: 0, ..status } }.encode()
+        }
+        _ => reply,
     }
 }
 
@@ -393,7 +415,7 @@ async fn sync_that_a_staller_leaves_undecided_stores_the_list_without_it() {
         listed.publish_list(5, 1..9);
         let staller = &listed.network.peers[0];
         staller.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 500, TIP_HEIGHT + 500)));
-        staller.set_datagram_filter(|_, reply| Some(crate::mock_peer::remove_stripe(&reply)));
+        staller.set_datagram_filter(|_, reply| Some(remove_list_version(remove_stripe(&reply))));
         staller.set_behavior(
             |request| if *request == Request::Claim { Reaction::Answer } else { Reaction::Ignore },
         );
