@@ -3,10 +3,7 @@
 
 use std::time::Duration;
 
-use super::{
-    exchanges::{Exchanges, SHORT_QUERY_TIMEOUT},
-    protocol::RoundRequests,
-};
+use super::{exchanges::Exchanges, protocol::RoundRequests};
 use crate::entries::{Admission, EntrySearch};
 
 /// What the call may do. Times are the driver's.
@@ -34,7 +31,7 @@ impl EntryStep {
     }
 
     pub(super) fn advance(&mut self, exchanges: &mut Exchanges) -> EntryState {
-        if exchanges.has_busy_peer() {
+        if exchanges.has_pending_peer() {
             return EntryState::Pending(None);
         }
         let (now, deadline) = (exchanges.get_clock().elapsed(), exchanges.setup.deadline);
@@ -64,9 +61,9 @@ impl EntryStep {
                 )
             }
             Admission::Overloaded { due_time } => EntryState::Overloaded(due_time),
-            // Only connections tell which peers are dead, and whether the device has a network.
+            // Silence can be an overload, to which connects would add. But only they tell why the device has no network.
             Admission::Pending
-                if due_time.is_none() && (now >= SHORT_QUERY_TIMEOUT || self.search.is_offline(table)) =>
+                if self.search.is_offline(table) || (due_time.is_none() && 4 * now >= deadline) =>
             {
                 self.search.cancel_hellos(&mut exchanges.requests);
                 EntryState::Admitted(Vec::new())

@@ -67,7 +67,7 @@ pub struct Answer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ExchangeState {
     /// The peer owes its claim or a response.
-    Busy,
+    Pending,
     /// With the claim for which it answers.
     Idle(Option<Claim>),
     /// It was never opened, the handler closed it, or the peer failed.
@@ -143,28 +143,31 @@ impl Exchanges {
         self.exchanges.get(&peer).map_or(ExchangeState::Closed, |exchange| exchange.state)
     }
 
-    fn list_busy_peers(&self) -> impl Iterator<Item = usize> {
-        self.exchanges.keys().copied().filter(|peer| self.get_state(*peer) == ExchangeState::Busy)
+    fn list_pending_peers(&self) -> impl Iterator<Item = usize> {
+        self.exchanges.keys().copied().filter(|peer| self.get_state(*peer) == ExchangeState::Pending)
     }
 
-    pub(super) fn has_busy_peer(&self) -> bool {
-        self.list_busy_peers().next().is_some() || !self.hello_ids.is_empty()
+    pub(super) fn has_pending_peer(&self) -> bool {
+        self.list_pending_peers().next().is_some() || !self.hello_ids.is_empty()
     }
 
     pub(super) fn has_timely_peer(&self) -> bool {
-        self.list_busy_peers().any(|peer| !self.is_late(peer))
+        self.list_pending_peers().any(|peer| !self.is_late(peer))
     }
 
     /// Returns whether another peer should get the requests that `peer` owes.
     pub(super) fn is_late(&self, peer: usize) -> bool {
-        self.get_state(peer) == ExchangeState::Busy && self.get_time() >= self.find_late_time(peer)
+        self.get_state(peer) == ExchangeState::Pending && self.get_time() >= self.find_late_time(peer)
     }
 
-    /// Returns whether the waits of several peers suggest that further connects would only add to an overload. Those peers
-    /// may be hostile, so that lasts for one timeout.
+    /// Returns whether further connects would probably only add to an overload: several peers name waits, or most are late
+    /// while a node is busy. Those peers may be hostile, so that lasts for one timeout.
     pub(super) fn is_queued(&self) -> bool {
         let is_recent = |peer: &usize| self.get_time() < self.exchanges[peer].start_time + self.timeout;
-        self.list_busy_peers().filter(is_recent).filter_map(|peer| self.find_due_time(peer)).count() > 1
+        let recent_peers = Vec::from_iter(self.list_pending_peers().filter(is_recent));
+        let late_count = recent_peers.iter().filter(|peer| self.is_late(**peer)).count();
+        recent_peers.iter().filter_map(|peer| self.find_due_time(*peer)).count() > 1
+            || (self.has_busy_node() && late_count > 1 && 2 * late_count > self.exchanges.len())
     }
 
     pub(super) fn count_peers(&self, service: Service) -> usize {
@@ -209,7 +212,7 @@ impl Exchanges {
         Some(PolledClaim { claim, signed, known_tips, is_busy: table.get_machine(endpoint).is_busy })
     }
 
-    /// Sends one hello to `endpoint`. It counts as a busy peer until it is late.
+    /// Sends one hello to `endpoint`. It counts as a pending peer until it is late.
     pub(super) fn send_hello(&mut self, endpoint: Endpoint, uses_datagrams: bool) {
         let (RoundRequests { table, protocol }, hello) =
             (&mut self.requests, PlainRequest::Hello { wait_limit: None });
@@ -284,9 +287,9 @@ impl Exchanges {
         self.requests.protocol.timeouts.clock()
     }
 
-    /// Returns the driver's time until which every busy peer makes the call wait.
+    /// Returns the driver's time until which every pending peer makes the call wait.
     pub(super) fn find_common_due_time(&self) -> Option<Duration> {
-        self.list_busy_peers().map(|peer| self.find_due_time(peer)).min()?
+        self.list_pending_peers().map(|peer| self.find_due_time(peer)).min()?
     }
 
     pub(super) fn handle_input(&mut self, now: Duration, input: &Input<'_>) -> Option<Answer> {
@@ -303,7 +306,7 @@ impl Exchanges {
                 self.fail_round(attempt.endpoint.peer);
             }
         }
-        Vec::from_iter(self.list_busy_peers()).into_iter().for_each(|peer| self.check_wait(peer));
+        Vec::from_iter(self.list_pending_peers()).into_iter().for_each(|peer| self.check_wait(peer));
         for id in std::mem::take(&mut self.hello_ids) {
             let RoundRequests { table, protocol: RoundProtocol { timeouts, .. } } = &self.requests;
             match timeouts.is_open(id)
@@ -319,7 +322,7 @@ impl Exchanges {
 
     /// Sends what is due, and sets the timer.
     pub(super) fn send_requests(&mut self) {
-        for peer in Vec::from_iter(self.list_busy_peers()) {
+        for peer in Vec::from_iter(self.list_pending_peers()) {
             let (ids, upload_duration) = (self.requests.list_attempts(peer), self.get_upload_duration(peer));
             let next_machine = self.find_untried_machine(peer);
             let is_poll = self.requests.protocol.rounds[&peer].datagram_nonce.is_some();
@@ -330,7 +333,7 @@ impl Exchanges {
                 // An upload must not share the link with itself.
                 service_time: self.get_service_time() + upload_duration,
             };
-            let exchange = self.exchanges.get_mut(&peer).expect("a busy peer has an exchange");
+            let exchange = self.exchanges.get_mut(&peer).expect("a pending peer has an exchange");
             self.scheduler.serve_need(&mut self.requests, need, |requests, endpoint| {
                 exchange.tried_replicas.push(endpoint.replica);
                 requests.open_attempt(Attempt { endpoint, stage: Stage::AwaitingClaim }, self.timeout)
@@ -363,9 +366,12 @@ impl Exchanges {
     }
 
     /// A busy entry suggests that the other nodes have queues too.
+    fn has_busy_node(&self) -> bool {
+        self.requests.table.machines().values().any(|machine| machine.is_busy)
+    }
+
     fn get_service_time(&self) -> Duration {
-        let is_busy = self.requests.table.machines().values().any(|machine| machine.is_busy);
-        SERVICE_TIME + BUSY_DELAY * u32::from(is_busy)
+        SERVICE_TIME + BUSY_DELAY * u32::from(self.has_busy_node())
     }
 
     fn get_upload_duration(&self, peer: usize) -> Duration {
@@ -420,7 +426,7 @@ impl Exchanges {
             _ => Stage::AwaitingClaim,
         };
         let exchange = Exchange {
-            state: ExchangeState::Busy,
+            state: ExchangeState::Pending,
             endpoint,
             start_time: self.get_time(),
             tried_replicas: vec![endpoint.replica],
@@ -437,7 +443,7 @@ impl Exchanges {
 
     fn end_round(&mut self, peer: usize, state: ExchangeState) {
         if let Some(exchange) =
-            self.exchanges.get(&peer).filter(|exchange| exchange.state == ExchangeState::Busy)
+            self.exchanges.get(&peer).filter(|exchange| exchange.state == ExchangeState::Pending)
         {
             let has_requests = !self.requests.protocol.rounds[&peer].requests.is_empty();
             let is_slow = (has_requests && self.is_late(peer))

@@ -246,7 +246,7 @@ impl QueryHandler for ListUpdate<'_> {
             }
         }
         if self.step == Step::Versions && !self.next_machines.is_empty() {
-            if exchanges.has_busy_peer() {
+            if exchanges.has_pending_peer() {
                 return;
             }
             self.next_machines.retain(|&machine| {
@@ -255,7 +255,7 @@ impl QueryHandler for ListUpdate<'_> {
                 version.is_none()
             });
         }
-        if self.next_machines.is_empty() && !exchanges.has_busy_peer() {
+        if self.next_machines.is_empty() && !exchanges.has_pending_peer() {
             if self.step == Step::Versions {
                 self.answers.sort();
                 self.select_sources();

@@ -32,10 +32,10 @@ pub trait QueryHandler {
     /// Handles one response.
     fn handle_answer(&mut self, exchanges: &mut Exchanges, answer: Answer);
 
-    /// Runs at the start and after each input. The queries end when it leaves no exchange busy.
+    /// Runs at the start and after each input. The queries end when it leaves no exchange pending.
     fn advance(&mut self, exchanges: &mut Exchanges);
 
-    /// Returns whether the queries must go on although no exchange is busy. The handler has then set a timer.
+    /// Returns whether the queries must go on although no exchange is pending. The handler has then set a timer.
     fn is_waiting(&self) -> bool {
         false
     }
@@ -213,7 +213,7 @@ impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
         let (RoundRequests { table, protocol }, clock) =
             (&self.exchanges.requests, self.exchanges.get_clock());
         let is_running =
-            self.entry_step.is_some() || self.handler.is_waiting() || self.exchanges.has_busy_peer();
+            self.entry_step.is_some() || self.handler.is_waiting() || self.exchanges.has_pending_peer();
         if self.is_draining() || (is_running && !self.is_interrupted()) {
             return None;
         } else if clock.is_suspended() {

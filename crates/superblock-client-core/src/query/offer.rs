@@ -147,7 +147,7 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
                 }
                 _ => {}
             }
-            exchanges.get_state(peer) == ExchangeState::Busy
+            exchanges.get_state(peer) == ExchangeState::Pending
         });
     }
 

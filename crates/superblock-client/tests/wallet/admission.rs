@@ -9,7 +9,7 @@ use superblock_client::{Client, ClientOptions, PaymentStatus, Phase, Progress, S
 use superblock_wire::datagram::DatagramRequest;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{send::count_holders, support::*};
+use crate::{payment::set_inclusion_reaction, send::count_holders, support::*};
 
 const PAYMENT: &[u8] = b"pay 5";
 const WAIT: Duration = Duration::from_secs(20);
@@ -155,6 +155,18 @@ async fn short_waits_of_a_search_add_few_connections() {
             assert_eq!(network.count_connections(), 3);
         });
     assert_eq!(report.unwrap().get_status(), PaymentStatus::Confirmed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_answers_of_busy_nodes_add_few_connections() {
+    let network = create_network();
+    for peer in &network.peers {
+        peer.is_busy.store(true, Ordering::Relaxed);
+        set_inclusion_reaction(peer, || Reaction::AnswerAfter(4 * SECOND));
+    }
+    let report =
+        network.open_client().confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await.unwrap();
+    assert_eq!((report.get_status(), network.count_connections()), (PaymentStatus::Confirmed, 3));
 }
 
 #[tokio::test(start_paused = true)]

@@ -287,6 +287,13 @@ impl MockPeer {
         message: &[u8],
     ) -> Option<(Vec<Vec<u8>>, bool)> {
         self.wait_for_round_trip().await;
+        if StreamHello::from_request(&decode(message).unwrap()).is_some() {
+            match behavior(&Request::Details) {
+                Reaction::Ignore => return Some((Vec::new(), true)),
+                Reaction::Disconnect => return None,
+                _ => {}
+            }
+        }
         if let Some(response) = build_wait_response(self, &decode(message).unwrap()) {
             return Some((vec![encode(&response)], true));
         }

@@ -149,7 +149,8 @@ impl Batches {
             }
         }
         let peer = &mut self.peers[position];
-        let has_ended = !matches!(exchanges.get_state(index), ExchangeState::Busy | ExchangeState::Idle(_));
+        let has_ended =
+            !matches!(exchanges.get_state(index), ExchangeState::Pending | ExchangeState::Idle(_));
         if has_ended {
             peer.next_round = NextRound::None;
         }

@@ -188,7 +188,7 @@ impl QueryHandler for Search<'_> {
                 true => exchanges.close_all(),
                 false => self.batches.advance(&self.proofs, exchanges),
             }
-            if exchanges.has_busy_peer() {
+            if exchanges.has_pending_peer() {
                 return;
             } else if !self.reserve.is_empty() && self.needs_reserve() {
                 self.batches.add_peers(mem::take(&mut self.reserve));
