@@ -1,7 +1,7 @@
 //! The search for an *entry*: a machine that has admitted the call. An entry is trusted for nothing.
 //!
 //! One hello goes to a random machine, and further ones only after silence. A long wait is the word of one machine, so up
-//! to three more are asked for a shorter one during it. A call refuses only if several machines have said so.
+//! to two more are asked for a shorter one during it. A call refuses only if several machines have said so.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -18,10 +18,11 @@ use crate::{
 const LISTED_ENTRY_LIMIT: usize = 3;
 /// The most hellos in one hedge of a new phone.
 const FAST_SEARCH_COUNT: usize = 4;
-/// The further hellos after a long wait. With 7 hostile entries of 24, all four are hostile in 0.3% of the calls.
-const SECOND_HELLO_COUNT: usize = 3;
-/// The bounds of their interval, which is a third of the wait. At five times the capacity, one hello per call fills most of a link.
-const SECOND_HELLO_INTERVALS: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(15));
+/// The further hellos after a long wait. With 7 hostile entries of 24, all three are hostile in 1.7% of the calls. At five
+/// times the capacity, one hello per call fills most of a link.
+const SECOND_HELLO_COUNT: usize = 2;
+/// The tickets that show an overload. All four are from hostile entries in 0.3% of the calls.
+const REFUSAL_TICKET_COUNT: usize = 4;
 /// Silence may be an overload. The time for an answer grows by this much with the first hedge, and then doubles.
 const FIRST_BACKOFF: Duration = Duration::from_millis(300);
 /// A machine that has given this many waits is given up for any other that has answered.
@@ -61,8 +62,6 @@ pub(crate) struct EntrySearch {
     /// The further hellos for the present tickets, and the due time of the earliest of those.
     second_hello_count: usize,
     due_time: Duration,
-    /// The driver's time from which the next of those may leave. It starts no step.
-    second_hello_time: Duration,
     /// The hedges since the last answer to a hello, and the answers before them.
     hedge_count: u32,
     status_count: usize,
@@ -90,7 +89,6 @@ impl EntrySearch {
             hello_ids: Vec::new(),
             second_hello_count: 0,
             due_time: Duration::ZERO,
-            second_hello_time: Duration::ZERO,
             hedge_count: 0,
             status_count: 0,
             rejected_machines: BTreeSet::new(),
@@ -206,7 +204,7 @@ impl EntrySearch {
             table.machines().values().filter(|machine| machine.get_due_time(now).is_some()).count() > count
         };
         let (has_two_tickets, has_all_tickets) =
-            (has_several_tickets(1), has_several_tickets(SECOND_HELLO_COUNT));
+            (has_several_tickets(1), has_several_tickets(REFUSAL_TICKET_COUNT - 1));
         if std::mem::replace(&mut self.due_time, due_time) <= now {
             self.second_hello_count = self.second_hello_count.min(SECOND_HELLO_COUNT - 1);
             self.cancel_hellos(requester);
@@ -215,21 +213,17 @@ impl EntrySearch {
         if due_time > latest_time {
             // Silence is no evidence of an overload, so these hellos have no limit and are hedged.
             let is_confirmed =
-                has_all_tickets || (has_two_tickets && self.hello_ids.len() > SECOND_HELLO_COUNT);
+                has_all_tickets || (has_two_tickets && self.hello_ids.len() >= REFUSAL_TICKET_COUNT);
             if !is_confirmed && self.send_hellos(requester, scheduler, None) {
                 return Admission::Pending;
             }
-        } else if self.second_hello_count < SECOND_HELLO_COUNT
+        } else {
             // A machine can split a long wait into short ones.
-            && due_time - if self.second_hello_count == 0 { queued_at } else { now } > SHORT_WAIT
-        {
-            let (count, wait_limit) = (self.second_hello_count, (due_time - now) / 2);
-            if self.second_hello_time <= now {
-                self.send_hellos(requester, scheduler, Some(wait_limit));
-            }
-            if self.second_hello_count > count {
-                let (shortest, longest) = SECOND_HELLO_INTERVALS;
-                self.second_hello_time = now + ((due_time - queued_at) / 3).clamp(shortest, longest);
+            if self.second_hello_count < SECOND_HELLO_COUNT
+                && due_time - queued_at > SHORT_WAIT * (1 + self.second_hello_count as u32)
+                && self.send_hellos(requester, scheduler, Some((due_time - now) / 2))
+            {
+                return Admission::Pending;
             }
         }
         let (table, protocol) = requester.split_mut();
@@ -271,12 +265,13 @@ impl EntrySearch {
         }
         // A new phone's list may be years old, and one live peer can replace it.
         let is_new = !profile.has_used_datagrams && !profile.defers_datagrams && table.status_count() == 0;
+        let compute_backoff = |hedge_count: u32| FIRST_BACKOFF * ((1 << hedge_count.min(5)) - 1);
         let (count, service_time) = match (wait_limit, is_new) {
             (Some(_), _) => (1, Duration::ZERO),
-            (None, true) => ((ids.len() + 1).min(FAST_SEARCH_COUNT), Duration::ZERO),
-            (None, false) => {
-                (1 + usize::from(ids.len() == 2), FIRST_BACKOFF * ((1 << self.hedge_count.min(5)) - 1))
+            (None, true) => {
+                ((ids.len() + 1).min(FAST_SEARCH_COUNT), compute_backoff(self.hedge_count.saturating_sub(1)))
             }
+            (None, false) => (1 + usize::from(ids.len() == 2), compute_backoff(self.hedge_count)),
         };
         let count = if self.uses_datagrams && !scheduler.profile().defers_datagrams && !table.is_udp_blocked()
         {

@@ -34,7 +34,8 @@ pub(crate) const BUSY_DELAY: Duration = Duration::from_millis(1200);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The losses of a need after which it tries the other carrier, and between those tries.
 const CARRIER_LOSS_COUNT: u32 = 3;
-/// The same once a datagram has reported an overload. A connection costs a node as much as three syncs.
+/// The same for repeats, once a datagram has reported an overload. Hedges are slower, and need two fewer.
+/// A connection costs a node as much as three syncs.
 const BUSY_CARRIER_LOSS_COUNT: u32 = 6;
 /// The further tokens for a connect, or one less to a further machine. The kernel repeats an unanswered SYN.
 const CARRIER_TOKEN_COUNT: u32 = 2;
@@ -363,13 +364,13 @@ impl Scheduler {
         self.repeat_count += u32::from(loss_count > 0);
         // The machine of the last connect may be dead, so a further machine gets one sooner.
         let interval = match (is_udp_proven, self.has_added_carrier, !need.candidates.is_empty()) {
-            (true, false, _)
+            (true, false, is_hedge)
                 if table
                     .machines()
                     .values()
                     .any(|machine| machine.is_busy && machine.has_datagram_answer) =>
             {
-                BUSY_CARRIER_LOSS_COUNT
+                BUSY_CARRIER_LOSS_COUNT - 2 * u32::from(is_hedge)
             }
             (false, false, _) | (false, true, true) => 1,
             (true, true, true) => CARRIER_LOSS_COUNT - 1,

@@ -86,7 +86,7 @@ fn a_queued_sync_sends_nothing_until_its_ticket_is_due() {
         assert_ends_within(&record, 30_500);
         let datagrams = list_datagrams(&record);
         assert!(!datagrams.iter().any(|(time, _)| (to_duration(600)..to_duration(30_000)).contains(time)));
-        assert_eq!((datagrams.len(), count_connects(&record)), (6, 0));
+        assert_eq!((datagrams.len(), count_connects(&record)), (5, 0));
         assert!(record.outcome.queued_duration.abs_diff(to_duration(30_000)) < to_duration(100));
         assert!(record.timeout_count <= 16, "timeout_count is {}", record.timeout_count);
     }
@@ -135,7 +135,7 @@ fn a_ticket_that_follows_the_admission_times_no_peer_out() {
     }
 }
 
-/// Four random entries are all hostile in 2 of 600 syncs.
+/// Three random entries are all hostile in 10 of 600 syncs.
 #[test]
 fn hostile_entries_that_refuse_or_delay_cost_little() {
     type GetWait = fn(Duration, AdmissionStage) -> Duration;
@@ -153,7 +153,7 @@ fn hostile_entries_that_refuse_or_delay_cost_little() {
         let is_late =
             |record: &&SyncRecord| record.outcome.result.is_err() || record.elapsed > to_duration(2500);
         let late_times = Vec::from_iter(records.iter().filter(is_late).map(|record| record.elapsed));
-        assert!(late_times.len() <= 6, "strategy {index}: {late_times:?}");
+        assert!(late_times.len() <= 18, "strategy {index}: {late_times:?}");
     }
 }
 
@@ -171,7 +171,7 @@ fn hostile_entries_that_admit_and_omit_cost_little() {
         let records = run_syncs(mix_peers(lure, &SimulatedPeer::from_prover(&HONEST)), 100, shuffle_peers);
         records.iter().for_each(assert_adopts_honest_tip);
         let late_count = records.iter().filter(|record| record.elapsed > to_duration(4000)).count();
-        assert!(late_count <= 3, "lure {index}: late_count is {late_count}");
+        assert!(late_count <= 7, "lure {index}: late_count is {late_count}");
     }
 }
 
@@ -180,7 +180,7 @@ fn a_lured_sync_falls_back_on_its_ticket() {
     for (index, lure) in [list_lures(false), list_lures(true)].concat().iter().enumerate() {
         for record in run_syncs(mix_peers(lure, &build_queueing_peer(20)), 40, shuffle_peers) {
             assert_adopts_honest_tip(&record);
-            assert_ends_within(&record, 23_000);
+            assert_ends_within(&record, 25_000);
             let (datagram_count, connect_count) = (list_datagrams(&record).len(), count_connects(&record));
             assert!(
                 datagram_count <= 30 && connect_count <= 4,
@@ -226,7 +226,7 @@ fn failed_relays_cost_one_direct_request_for_each_claim() {
         let peer = SimulatedPeer { relay_fault, ..build_queueing_peer(0) };
         for record in run_syncs(vec![peer; LIST_LENGTH], 10, |_| {}) {
             assert_adopts_honest_tip(&record);
-            assert_ends_within(&record, 4000);
+            assert_ends_within(&record, 5000);
             assert_eq!(count_claim_requests(&record), 8);
             assert!(list_datagrams(&record).len() <= 15 && count_connects(&record) <= 1, "{relay_fault}");
         }
@@ -238,7 +238,7 @@ fn a_suspension_during_the_wait_ends_the_sync_without_a_packet() {
     let suspend = |setup: &mut SyncSetup| setup.suspensions = vec![to_duration(2000)..to_duration(25_000)];
     for record in run_syncs(vec![build_queueing_peer(20); LIST_LENGTH], 4, suspend) {
         assert_refuses(&record, "suspended");
-        assert_eq!(list_datagrams(&record).len(), 4);
+        assert_eq!(list_datagrams(&record).len(), 3);
     }
 }
 

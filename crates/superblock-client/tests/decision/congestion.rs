@@ -323,10 +323,12 @@ fn a_sync_with_starved_nodes_sends_at_most_twice_the_packets_of_a_healthy_one() 
     let create_peer = |index: usize| {
         let peer =
             SimulatedPeer { connect_delay: Duration::from_secs(60), ..list_marking_peers(1).remove(0) };
-        peer.withhold_data_from(Duration::ZERO).alter_datagrams(move |context, request, actions| {
-            let is_served = request.get_cookie().is_none() && (index % 3 != 1 || context.index > 0);
-            if is_served { actions } else { Vec::new() }
-        })
+        peer.withhold_data_from(Duration::ZERO)
+            .alter_datagrams(move |context, request, actions| {
+                let is_served = request.get_cookie().is_none() && (index % 3 != 1 || context.index > 0);
+                if is_served { actions } else { Vec::new() }
+            })
+            .add_overload_marks()
     };
     let [healthy, _] = run_both_clients(list_marking_peers(20));
     let [failing, _] = run_both_clients((0..20).map(create_peer).collect());

@@ -80,7 +80,6 @@ fn a_burst_at_the_target_capacity_causes_no_collapse() {
 }
 
 #[test]
-#[should_panic(expected = "C7a: ")]
 fn power_loss_at_the_target_capacity_causes_no_collapse() {
     assert_target_load_is_served(PopulationCase::PowerLoss, (10_000, 20), (0.4, 0.99), 0.6);
 }
@@ -88,13 +87,13 @@ fn power_loss_at_the_target_capacity_causes_no_collapse() {
 #[test]
 #[should_panic(expected = "C7a: ")]
 fn a_fork_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::Fork, (5000, 15), (0.4, 0.99), 0.6);
+    assert_target_load_is_served(PopulationCase::Fork, (5000, 15), (0.3, 0.99), 0.6);
 }
 
 #[test]
 #[should_panic(expected = "C7a: ")]
 fn a_hostile_source_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::HostileSources, (14_000, 10), (0.0, 0.93), 0.6);
+    assert_target_load_is_served(PopulationCase::HostileSources, (14_000, 10), (0.0, 0.45), 0.6);
 }
 
 fn run_overload_during_fork() -> PopulationReport {

@@ -209,7 +209,11 @@ impl SyncState {
             machine.queued_at.is_some_and(|time| Some(time) <= latest_start)
                 && !machine.get_due_time(self.clock().elapsed()).is_some_and(is_awaited)
         });
-        is_lasting && !self.may_be_loaded() && !self.evidence().is_attested_block(claim.tip)
+        let busy_count = self.table.machines().values().filter(|machine| machine.is_busy).count();
+        is_lasting
+            && !self.is_loaded
+            && !(busy_count >= 3 && self.may_be_loaded())
+            && !self.evidence().is_attested_block(claim.tip)
     }
 
     /// Returns whether half of a widened sample is known not to serve `tip`. A stall of any other tip could not let

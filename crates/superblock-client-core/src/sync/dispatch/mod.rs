@@ -118,11 +118,13 @@ impl Dispatcher {
         }
         let claim_timeout = state.evidence().policy().claim_timeout;
         let latest_time = (state.options.deadline / 4).min(claim_timeout.saturating_mul(3));
+        // A draw without the marks can cost the whole sync.
+        let search_end = if self.monitors.is_some() { state.options.deadline / 3 * 2 } else { latest_time };
         let entry = match self.seek_entry(state) {
             Admission::Admitted(entry) => Some(entry),
             Admission::Exhausted => None,
             Admission::Pending
-                if state.is_offline() || self.scheduler.is_due(state.verifier.timeouts(), latest_time) =>
+                if state.is_offline() || self.scheduler.is_due(state.verifier.timeouts(), search_end) =>
             {
                 None
             }

@@ -90,6 +90,14 @@ pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan
                 Need::new(&[*id], if is_slow { Priority::Overdue } else { Priority::Timed }),
             );
         }
+        for id in &other_ids {
+            // A machine that has said that it is idle is asked without a token.
+            let entry = &state.table.entries()[id];
+            let machine = state.table.get_machine(entry.endpoint);
+            if !entry.is_sent() && !machine.is_busy && machine.answered_at.is_some() {
+                scheduler.serve_requests(state, Need::new(&[*id], Priority::Once));
+            }
+        }
         scheduler.serve_requests(state, Need::new(&other_ids, Priority::Normal));
         for id in other_ids.iter().filter(|id| state.is_in_flight(**id)) {
             scheduler.wake_at(state.find_loss_time(*id));

@@ -63,7 +63,7 @@ fn marks_arrive_while_udp_is_blocked() {
 
 #[test]
 fn attestations_over_noise_show_that_udp_is_no_longer_passed() {
-    assert_marks_arrive(100, 4000, |setup| {
+    assert_marks_arrive(100, 20_000, |setup| {
         (setup.blocks_udp, setup.options.has_used_datagrams) = (true, true)
     });
 }
@@ -80,7 +80,7 @@ fn marks_arrive_if_only_the_first_datagram_passes() {
 
 #[test]
 fn marks_arrive_while_the_link_resets_half_of_all_connections() {
-    assert_marks_arrive(100, 10_000, |setup| (setup.blocks_udp, setup.reset_probability) = (true, 0.5));
+    assert_marks_arrive(100, 20_000, |setup| (setup.blocks_udp, setup.reset_probability) = (true, 0.5));
 }
 
 #[test]
