@@ -74,8 +74,6 @@ fn slow_peers_on_sibling_tips_cause_no_refusal_after_a_close_race_with_the_store
             Some((seed, setup.run_sync().outcome.result.err()?.get_code()))
         };
         let refusals = Vec::from_iter((0..100).filter_map(find_refusal));
-        // With a jitter of 1 s, hedged downloads of sibling tips can exceed the header budget.
-        let is_expected = matches!((jitter_ms, &refusals[..]), (_, []) | (1000, [(_, "header_budget")]));
-        assert!(is_expected, "maximum_lag_ms {maximum_lag_ms}, jitter_ms {jitter_ms}: {refusals:?}");
+        assert_eq!(refusals, [], "maximum_lag_ms {maximum_lag_ms}, jitter_ms {jitter_ms}");
     }
 }

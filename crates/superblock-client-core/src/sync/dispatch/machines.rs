@@ -210,10 +210,8 @@ impl SyncState {
                 && !machine.get_due_time(self.clock().elapsed()).is_some_and(is_awaited)
         });
         let busy_count = self.table.machines().values().filter(|machine| machine.is_busy).count();
-        is_lasting
-            && !self.is_loaded
-            && !(busy_count >= 3 && self.may_be_loaded())
-            && !self.evidence().is_attested_block(claim.tip)
+        let is_loaded = self.is_loaded || (busy_count >= 3 && self.may_be_loaded());
+        is_lasting && !is_loaded && !self.evidence().is_attested_block(claim.tip)
     }
 
     /// Returns whether half of a widened sample is known not to serve `tip`. A stall of any other tip could not let

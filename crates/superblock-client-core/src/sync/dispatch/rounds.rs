@@ -68,11 +68,8 @@ pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan
                 && !state.table.get_machine(endpoint).is_busy
         };
         let rounds = state.list_requests().filter(|(_, entry, purpose)| {
-            is_round_for(*purpose, tip)
-                && !(is_lure(entry.endpoint)
-                    && entry.is_sent()
-                    && !entry.has_connection()
-                    && !state.is_disputed(tip))
+            let is_idle = entry.is_sent() && !entry.has_connection();
+            is_round_for(*purpose, tip) && (!is_idle || !is_lure(entry.endpoint) || state.is_disputed(tip))
         });
         // The stalls of a majority would change nothing, and full attempts would add to an overload.
         let (timed_ids, other_ids): (Vec<_>, Vec<_>) = rounds.map(|(id, ..)| id).partition(|id| {
@@ -90,8 +87,9 @@ pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan
                 Need::new(&[*id], if is_slow { Priority::Overdue } else { Priority::Timed }),
             );
         }
-        for id in &other_ids {
-            // A machine that has said that it is idle is asked without a token.
+        // Busy machines can use up the tokens, so one that has said that it is idle is asked without.
+        let has_busy_machine = state.table.machines().values().any(|machine| machine.is_busy);
+        for id in other_ids.iter().filter(|_| has_busy_machine) {
             let entry = &state.table.entries()[id];
             let machine = state.table.get_machine(entry.endpoint);
             if !entry.is_sent() && !machine.is_busy && machine.answered_at.is_some() {

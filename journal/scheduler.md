@@ -1,0 +1,66 @@
+# One scheduler for a call's requests
+
+## Problem
+
+A sync of 0.4.0 guessed from losses and marks whether the network was overloaded, and had separate retry rules for claims, relays, rounds and
+attestations. Each collapse had added a rule. With [admission](../docs/architecture.md#load-and-floods), a node says when it has room, so the client only has to wait, and
+to bound what it sends while it hears nothing.
+
+## Design
+
+`scheduler/` (506 lines) has the five rules and the full attempt. `entries.rs` finds an entry. `sync/dispatch/` turns a plan into needs, and hides the table, the tickets and
+the scheduler from the planner. The verifier's windows and the link check are unchanged.
+
+The client has not become smaller. Without the planner and tests, these modules and `requests/` have 6,249 lines, and had 5,697. The choice of machines for rounds and relays
+remains, and tickets, hellos and the defences against hostile entries are new.
+
+## The prototype
+
+It had 267 lines of retry rules instead of 1,242. On real processes it verified 1,390 syncs/s instead of 45 at 1,600/s, and over 99.99% instead of 17% of 4,000/s. Its failures:
+
+| design | result |
+|---|---|
+| Retry after a refusal | 4.2 hellos per phone at five times the capacity, and 41 syncs/s |
+| A full attempt for each omitted peer | 0% verified under a fork, because an idle fork node admitted everyone and omitted all honest peers |
+| Few repeats | 87.5% verified at 10% loss, with a p99 of 15 s |
+| Claims only through the entry | 68% to 77% refused where relays failed |
+| A second entry for every sync | 800 syncs/s instead of 837 to 1,154 |
+| Dead peers | 47 transmissions instead of 9 |
+
+## Results
+
+`simulate population`, seed 1, the old and the new client:
+
+| case, offered syncs/s | verified/s | verified | p99 s | requests | connects |
+|---|---|---|---|---|---|
+| steady, 6,000 | 5,865, 5,842 | 100%, 100% | 0.39, 0.42 | 9.0, 3.2 | 0, 0 |
+| overload, 18,000 | 9,508, 17,455 | 99.9%, 100% | 33.9, 1.2 | 12.9, 3.1 | 0.8, 0 |
+| burst, 60,000 | | 100%, 100% | 19.1, 26.5 | 14.5, 7.2 | 1.3, 0.3 |
+| power loss, 6,000 | | 99.9%, 96.2% | 20.9, 45 | 29.9, 28.5 | 2.9, 3.1 |
+| fork, 5,000 | | 100%, 100% | 21, 11 | 16.7, 18.2 | 0, 0 |
+| hostile sources, 6,000 | | 100%, 100% | 3.0, 3.1 | 10.6, 7.0 | 0, 0 |
+
+The old figures are with the old node too. With hostile sources at 14,000/s and `--scale 200`, the new client verifies about half, and the old one over 93%.
+Hostile entries say that they are idle, so their phones ask 8 overloaded peers directly. On real processes, the same effect collapses a fork at three times the capacity.
+
+## What failed
+
+| attempt | result | now |
+|---|---|---|
+| Seven hellos within 0.9 s | A burst of 60,000/s took 82 requests and 12 connects per sync. Real processes collapsed at three times the capacity. | Doubling pauses: 7 requests and 0.3 connects |
+| Trusting an idle relay's omissions until a quarter of the answers is busy | 72% verified under a fork at 5,000/s, because the idle side is heard first | One busy machine cancels them: 100% |
+| Full attempts for all claims after 8 s without a sign of load | 25% instead of 46% verified with hostile sources | Only tokens. With half of the draw dead, a sync can refuse needlessly. |
+| A connect with every hedge after the third | 5.8 instead of 2.5 connects per sync in a burst | Every second hedge |
+| No connect before the eighth loss once a node is busy | One false mark kept a phone from peers without UDP | The fourth hedge or the sixth repeat |
+| Further hellos spread over the wait | Two hostile entries cost 8% of the syncs 8 s or more | Two, at once |
+| Refusing after one ticket and three silent hellos | 22% false refusals at 20% loss, with one hostile entry | Four tickets, or two and then silence |
+| The prefetch before the attestations | It delayed the marks on slow links. | It leaves with the draw. |
+| Tokens for replies that have only a cookie | 109 datagrams per failing sync | They add none. |
+| Losses counted for each need | A group of requests for attestations never added TCP. | Counted for the call |
+
+## Costs
+
+- The hello adds a round trip for a phone that is up to date, for a dispute, and for a phone that remembers blocked UDP.
+- A dead first entry costs 0.6 s. Seven silent peers of eight cost 5.7 s instead of 4.6 s, because relays precede the full attempt.
+- The first sync on a network that newly blocks UDP takes about 5 s.
+- With a proxy and monitors, the median rises from 11.6 to 20 s, because the hello, the attestations, the relay and the connects follow each other.
