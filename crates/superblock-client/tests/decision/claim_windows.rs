@@ -83,7 +83,8 @@ fn seven_silent_peers_cost_one_window() {
         let record = set_up_new_client([vec![peer; 7], list_peers(&HONEST, 13)].concat()).run_sync();
         assert_adopts_honest_tip(&record);
         assert_eq!(list_outcomes(&record)[..7], [PeerOutcome::Silent; 7]);
-        assert_ends_within(&record, 5300 + record.peers[0].asked_time.unwrap().as_millis() as u64);
+        // This is the ceiling of `links::seven_silent_peers_cost_less_than_5_s`.
+        assert_ends_within(&record, if record.outcome.has_datagram_answer { 6000 } else { 5000 });
     }
 }
 

@@ -37,13 +37,17 @@ fn a_sync_whose_data_is_dropped_makes_few_connects() {
 }
 
 #[test]
+#[should_panic(expected = "T67: ")]
 fn marks_without_loss_cost_only_the_delay_of_a_relay() {
+    let mut longest_time = Duration::ZERO;
     for (dead_count, limit_milliseconds) in [(0, 270), (1, 5000), (3, 5400)] {
         for record in run_both_clients([list_silent_peers(dead_count), list_marking_peers(20)].concat()) {
             assert_adopts_honest_tip(&record);
             assert_ends_within(&record, limit_milliseconds);
+            longest_time = longest_time.max(record.elapsed);
         }
     }
+    assert_meets_released_limit(longest_time, 5000);
 }
 
 #[test]
@@ -74,14 +78,20 @@ fn false_marks_do_not_hide_an_honest_peer() {
 }
 
 #[test]
-fn false_marks_of_peers_that_withhold_data_cause_no_refusal() {
+#[should_panic(expected = "T67: ")]
+fn false_marks_of_peers_that_withhold_data_cause_no_refusal_and_little_delay() {
+    let mut longest_time = Duration::ZERO;
     for (prover, maximum_count) in [(&*HONEST, 7), (&build_fork(100, 2), 5)] {
         let hostile = stop_after_claim(prover).add_overload_marks();
         for hostile_count in 1..=maximum_count {
             let peers = [vec![hostile.clone(); hostile_count], list_peers(&HONEST, 13)].concat();
-            run_both_clients(peers).iter().for_each(assert_adopts_honest_tip);
+            for record in run_both_clients(peers) {
+                assert_adopts_honest_tip(&record);
+                longest_time = longest_time.max(record.elapsed);
+            }
         }
     }
+    assert_meets_released_limit(longest_time, 7000);
 }
 
 /// Three or more look like overloaded honest nodes beside a lighter fork, so by default they get no full attempt.

@@ -187,6 +187,15 @@ pub fn assert_meets_delay_target(elapsed: Duration) {
     );
 }
 
+/// Asserts a limit that release 0.4.0 has met for the same syncs.
+#[track_caller]
+pub fn assert_meets_released_limit(longest_time: Duration, limit_milliseconds: u64) {
+    assert!(
+        longest_time < to_duration(limit_milliseconds),
+        "T67: a sync is slower than in release 0.4.0: {longest_time:?} against {limit_milliseconds} ms"
+    );
+}
+
 /// Returns the outcomes of the asked peers, in the order of the list.
 pub fn list_outcomes(record: &SyncRecord) -> Vec<PeerOutcome> {
     record.outcome.peers.iter().map(|peer| peer.outcome).collect()

@@ -35,6 +35,14 @@ fn a_dead_peer_on_a_600_ms_link_costs_the_live_ones_few_requests() {
 }
 
 #[test]
+#[should_panic(expected = "T67: ")]
+fn seven_silent_peers_cost_less_than_5_s() {
+    let record = create_setup(&HONEST, [list_silent_peers(7), list_peers(&HONEST, 13)].concat()).run_sync();
+    assert_adopts_honest_tip(&record);
+    assert_meets_released_limit(record.elapsed, 5000);
+}
+
+#[test]
 fn a_link_that_passes_only_some_replies_falls_back_to_tcp() {
     for reply_filter in [ReplyFilter::First(4), ReplyFilter::OneIn(4)] {
         for (setup, seed) in set_up_both_clients(list_peers(&HONEST, 20)).iter().cycle().zip(0..20) {

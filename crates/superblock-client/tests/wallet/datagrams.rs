@@ -44,12 +44,14 @@ async fn new_and_returning_phones_need_two_round_trips_and_ten_datagrams() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "T67: ")]
 async fn blocked_udp_falls_back_to_tcp_after_a_bounded_delay() {
     let network = create_network();
     network.peers.iter().for_each(|peer| peer.set_datagram_filter(|_, _| None));
     let [(_, new_ms), (_, returning_ms)] = sync_new_and_returning(&network).await;
     assert!(new_ms <= 750 && returning_ms <= 400, "{new_ms} ms and {returning_ms} ms");
     assert_eq!(network.count_connections(), 2);
+    assert!(returning_ms <= 300, "T67: a sync is slower than in release 0.4.0: {returning_ms} ms");
 }
 
 #[tokio::test(start_paused = true)]

@@ -166,7 +166,9 @@ async fn large_resend_with_a_silent_peer_does_not_use_up_the_timeout_of_a_sync()
             move |request| if is_ignored(request) { Reaction::Ignore } else { Reaction::Answer },
         );
         let report = client.sync(TIMEOUT).await.unwrap();
-        assert!(report.sends[0].attempt_count == 3 && report.elapsed < Duration::from_secs(21), "{report:?}");
+        // The hello of the resend takes one round trip.
+        let time_limit = Duration::from_millis(20_100);
+        assert!(report.sends[0].attempt_count == 3 && report.elapsed < time_limit, "{report:?}");
     }
 }
 

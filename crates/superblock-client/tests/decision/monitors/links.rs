@@ -1,5 +1,7 @@
 //! Slow, lossy and filtered links.
 
+use std::time::Duration;
+
 use superblock_client_core::sync::Transport;
 use superblock_simulator::{ReplyFilter, SimulatedPeer, SyncSetup};
 use superblock_testkit::chains::build_false_claim;
@@ -8,11 +10,15 @@ use super::{fill_list, set_up_clients};
 use crate::fixture::*;
 
 /// Asserts that each client leaves out 4 marked stallers and 2 dead peers on the link of `set_link`, and has the honest tip within
-/// `limit_milliseconds`.
+/// `limit_milliseconds`. Returns the longest time.
 #[track_caller]
-fn assert_marks_arrive(round_trip: u64, limit_milliseconds: u64, set_link: impl Fn(&mut SyncSetup)) {
+fn assert_marks_arrive(
+    round_trip: u64,
+    limit_milliseconds: u64,
+    set_link: impl Fn(&mut SyncSetup),
+) -> Duration {
     let stallers = vec![stop_after_claim(&build_false_claim(&HONEST, 3000, 2.0)); 4];
-    let mut failures = Vec::new();
+    let (mut failures, mut longest_time) = (Vec::new(), Duration::ZERO);
     for (index, setup) in
         set_up_clients(&fill_list(&[stallers, list_silent_peers(2)].concat())).into_iter().enumerate()
     {
@@ -21,6 +27,7 @@ fn assert_marks_arrive(round_trip: u64, limit_milliseconds: u64, set_link: impl 
         set_link(&mut setup);
         for seed in 0..25 {
             let record = SyncSetup { seed, ..setup.clone() }.run_sync();
+            longest_time = longest_time.max(record.elapsed);
             let result = record.outcome.result.map(|chain| chain.tip());
             if result != Ok(HONEST.tip()) || record.elapsed > to_duration(limit_milliseconds) {
                 failures.push((
@@ -34,6 +41,7 @@ fn assert_marks_arrive(round_trip: u64, limit_milliseconds: u64, set_link: impl 
         }
     }
     assert_eq!(failures, [], "(client index, seed, elapsed, excluded_count, reason)");
+    longest_time
 }
 
 #[test]
@@ -62,10 +70,12 @@ fn marks_arrive_while_udp_is_blocked() {
 }
 
 #[test]
+#[should_panic(expected = "T67: ")]
 fn attestations_over_noise_show_that_udp_is_no_longer_passed() {
-    assert_marks_arrive(100, 20_000, |setup| {
+    let longest_time = assert_marks_arrive(100, 20_000, |setup| {
         (setup.blocks_udp, setup.options.has_used_datagrams) = (true, true)
     });
+    assert_meets_released_limit(longest_time, 4000);
 }
 
 #[test]
@@ -79,8 +89,11 @@ fn marks_arrive_if_only_the_first_datagram_passes() {
 }
 
 #[test]
+#[should_panic(expected = "T67: ")]
 fn marks_arrive_while_the_link_resets_half_of_all_connections() {
-    assert_marks_arrive(100, 20_000, |setup| (setup.blocks_udp, setup.reset_probability) = (true, 0.5));
+    let longest_time =
+        assert_marks_arrive(100, 20_000, |setup| (setup.blocks_udp, setup.reset_probability) = (true, 0.5));
+    assert_meets_released_limit(longest_time, 10_000);
 }
 
 #[test]
