@@ -76,6 +76,29 @@ gets no CPU time for seconds. Every waiting phone then repeats and connects, and
 - **Hellos in the queue of the claim requests:** 4 of 50 wallets behind the load's address adopted a lighter fork. With a queue of their own and a newer wallet, none did in two runs.
 - **The priority of repeated claim requests stays.** After that result, we did not try its removal.
 
+## Results
+
+These are from the wallet of `de44a429`, unless marked. An asterisk marks an earlier wallet.
+
+| load | variant | verified | goodput over the whole drain |
+|---|---|---|---|
+| 2 times | | 100% | 122%; 167%* |
+| | a link that no node sees*; no relays* | 100%; 100% | 92%; 70% |
+| | the fork | **0.2%** | 0% |
+| 3 times | one address; monitors; apps that retry | 99.9%; 98.7%; 100% | 87%; 80%; 59% |
+| | a tenth without UDP* | 99.4% | 96% |
+| | a fifth on 0.4.0 | **77%**, and 88% of those | 67% |
+| | hostile entries | **6%** | 7% |
+| 5 times | | **2.7%** | 2% |
+| | silent hellos back off by a factor of 3, and the second further hello waits | 100%, 87% | 112%, 66% |
+
+Of the retries after `retry_after_ms`, 88% verified. Most `overloaded` refusals took over 2 s. Twenty nodes on one core recovered from overlapping faults at 400/s*, and reached 80% at 560/s.
+
+Without `CAP_NET_ADMIN`, 14 floods of 6 kinds on one core failed no call, and the worst p99 was 0.76 s for a sync and 1.18 s for a confirmation.
+
+**Unsolved.** Under the fork and with hostile entries, the nodes get 4 to 7% of the core and issue almost no ticket. We suspect that the idle hostile entries send their third of the phones
+to the honest peers directly, and that the ramp charges 9 packets for a sync whose audit takes 40 more. We did not verify either.
+
 ## Roofline
 
 The tunnel carries about 6,500 packets/s, and the nodes take a fifth of the core, which leaves 5,200. A direct sync has 27 packets. A relayed one has 13: a hello, a relay request, a data request, and their
