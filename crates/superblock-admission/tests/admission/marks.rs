@@ -77,8 +77,11 @@ fn only_a_high_share_of_many_losses_or_drops_sets_the_mark_and_it_expires() {
 
 #[test]
 fn reports_from_forged_sources_set_no_mark() {
-    let gate = run_gate(1000, |gate, now, index| send_request(gate, now, index, Cookie::default(), true));
-    assert!(!has_mark(&gate, END_TIME, 0) && !has_mark(&gate, END_TIME, OTHER_NUMBER));
+    let gate = run_gate(1000, |gate, now, index| {
+        send_request(gate, now, index, Cookie::default(), true);
+        gate.record_unproven_loss(now, create_source(index).1);
+    });
+    assert!(!has_mark(&gate, END_TIME, OTHER_NUMBER) && !gate.is_busy(END_TIME));
 }
 
 #[test]
