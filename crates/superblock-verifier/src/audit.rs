@@ -138,9 +138,12 @@ impl Evidence {
     /// Returns `leader` or one of its last k blocks, if that tip has passed the audit against `rival`.
     /// Contiguous headers only add real work, so an extension needs no new audit.
     pub fn find_audited_tip(&self, leader: TipIndex, rival: TipIndex) -> Option<TipIndex> {
-        (0..self.tips.len()).map(TipIndex).find(|&index| {
+        let has_headers = !self.get_tip(leader).walk().headers().is_empty();
+        let candidates = if has_headers { 0..self.tips.len() } else { leader.0..leader.0 + 1 };
+        candidates.map(TipIndex).find(|&index| {
             let tip = self.get_tip(index);
-            self.get_tip(leader).has_recent_block(&self.consensus, &tip.block)
+            tip.proof().is_some()
+                && self.get_tip(leader).has_recent_block(&self.consensus, &tip.block)
                 && tip.contradiction.is_none()
                 && tip.block.work >= self.get_tip(rival).block.work
                 && Some(self.build_requirement(index, rival)).is_some_and(|requirement| {

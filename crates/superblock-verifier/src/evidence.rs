@@ -53,6 +53,8 @@ pub struct Peer {
     /// Whether any request has gone to it, or has named it to a relay.
     pub is_asked: bool,
     has_claimed: bool,
+    /// Its indexes in [`Evidence::claims`].
+    pub(crate) claim_indexes: Vec<usize>,
     pub(crate) is_drawn: bool,
     /// Whether the monitors' marks have left it out of the draw.
     pub is_excluded: bool,
@@ -197,6 +199,7 @@ impl Evidence {
             windows: vec![Window::Open; candidate.replica_count.max(1)],
             is_asked: false,
             has_claimed: false,
+            claim_indexes: Vec::new(),
             is_drawn: false,
             is_excluded: false,
             ready_replicas: BTreeSet::new(),
@@ -252,6 +255,8 @@ impl Evidence {
     ) -> usize {
         self.find_claim(peer, tip).unwrap_or_else(|| {
             self.charge_headers(Some(peer), 1);
+            self.peers[peer.0].claim_indexes.push(self.claims.len());
+            self.tips[tip.0].claim_indexes.push(self.claims.len());
             self.claims.push(ClaimRecord {
                 peer,
                 replica: None,
@@ -406,9 +411,8 @@ impl Evidence {
 
     /// Returns the claims of `tip` that are not refuted.
     pub fn list_claims(&self, tip: TipIndex) -> impl Iterator<Item = &ClaimRecord> + Clone {
-        self.claims
-            .iter()
-            .filter(move |claim| claim.tip == tip && self.peers[claim.peer.0].wrong_reply.is_none())
+        let claims = self.get_tip(tip).claim_indexes.iter().map(|index| &self.claims[*index]);
+        claims.filter(|claim| self.peers[claim.peer.0].wrong_reply.is_none())
     }
 
     /// Returns the tips that are not refuted, by descending work. The number of claimants never counts.

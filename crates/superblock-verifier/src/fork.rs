@@ -1,5 +1,7 @@
 //! How the chains of two tips are related.
 
+use std::collections::BTreeMap;
+
 use superblock_chain::{BlockReference, Work};
 
 use crate::{ClaimRecord, Evidence, TipIndex};
@@ -84,13 +86,28 @@ impl Evidence {
     /// each of its claimants is near the leader, with that claim or with a heavier one. A false statement
     /// can only weaken its claimant's own claim.
     pub fn is_settled(&self, leader: TipIndex, rival: TipIndex) -> bool {
-        let get_work = |tip| self.get_tip(tip).block.work;
-        let is_replacement = |other: &ClaimRecord| {
-            get_work(other.tip) >= get_work(rival)
-                && (self.is_near(leader, other) || self.is_on_chain(leader, other.tip))
+        self.list_unsettled_tips(leader, &[rival]).is_empty()
+    }
+
+    /// Returns those of `rivals` that are not [settled](Self::is_settled). It reads each peer's claims once.
+    pub fn list_unsettled_tips(&self, leader: TipIndex, rivals: &[TipIndex]) -> Vec<TipIndex> {
+        let mut near_work_by_peer = BTreeMap::new();
+        let mut find_near_work = |peer| {
+            *near_work_by_peer.entry(peer).or_insert_with(|| {
+                let is_near =
+                    |claim: &&ClaimRecord| self.is_near(leader, claim) || self.is_on_chain(leader, claim.tip);
+                self.list_peer_claims(peer)
+                    .filter(is_near)
+                    .map(|claim| self.get_tip(claim.tip).block.work)
+                    .max()
+            })
         };
-        self.get_tip(rival).block.height == 0
-            || self.list_claims(rival).all(|claim| self.list_peer_claims(claim.peer).any(is_replacement))
+        let is_unsettled = |rival: &TipIndex| {
+            let block = self.get_tip(*rival).block;
+            block.height > 0
+                && self.list_claims(*rival).any(|claim| find_near_work(claim.peer) < Some(block.work))
+        };
+        rivals.iter().copied().filter(is_unsettled).collect()
     }
 
     /// Returns whether each claimant of `tip` has also claimed a heavier tip that `is_beaten`. An honest peer's heavier tip is

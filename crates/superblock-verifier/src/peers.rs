@@ -49,7 +49,8 @@ impl Evidence {
 
     /// Returns the claims of `peer`, refuted or not.
     pub fn list_peer_claims(&self, peer: PeerIndex) -> impl Iterator<Item = &ClaimRecord> + Clone {
-        self.claims.iter().filter(move |claim| claim.peer == peer)
+        let indexes = self.peers.get(peer.0).into_iter().flat_map(|peer| &peer.claim_indexes);
+        indexes.map(|index| &self.claims[*index])
     }
 
     /// Returns the number of peers that no mark has excluded.

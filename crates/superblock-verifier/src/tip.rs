@@ -17,6 +17,8 @@ pub(crate) type NamedBlock = (u64, [u8; 20]);
 #[derive(Clone, Debug)]
 pub struct Tip {
     pub(crate) block: BlockReference,
+    /// Its indexes in [`Evidence::claims`](crate::Evidence::claims).
+    pub(crate) claim_indexes: Vec<usize>,
     header: Header,
     walk: ProofWalk,
     pub(crate) proof: Option<Proof>,
@@ -43,7 +45,7 @@ impl Tip {
             header,
             walk: ProofWalk::new(consensus, hash),
             proof: None,
-
+            claim_indexes: Vec::new(),
             contains_stored_tip: None,
             opened_blocks: BTreeMap::from([(0, genesis), (block.height, block)]),
             prefix_roots: BTreeMap::new(),

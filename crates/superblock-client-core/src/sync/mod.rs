@@ -44,9 +44,9 @@ pub use crate::{
 pub const DRAIN_TIMEOUT_COUNT: u8 = 2;
 
 /// A plan's cost grows with the square of the open requests, and their failures with their number. So beyond this many,
-/// the inputs of each [`BATCH_INTERVAL`] share one plan.
+/// the inputs of each interval share one plan. That interval is 125 ms at this count, and grows with it.
 const UNBATCHED_REQUEST_COUNT: usize = 128;
-const BATCH_INTERVAL: Duration = Duration::from_millis(125);
+const BATCH_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(977);
 
 /// After its first answer, a sync waits for this long, or for half of its deadline, for a silent machine that completes connects.
 /// That machine may be overloaded.
@@ -411,7 +411,8 @@ impl StateMachine for SyncMachine {
             return self.state.verifier.timeouts_mut().clock_mut().set_timer(self.wake_time);
         }
         self.has_batched_news |= has_news;
-        let batch_delay = (self.advanced_at + BATCH_INTERVAL).saturating_sub(self.state.clock().run_time());
+        let batch_interval = BATCH_INTERVAL_PER_REQUEST * self.state.count_requests() as u32;
+        let batch_delay = (self.advanced_at + batch_interval).saturating_sub(self.state.clock().run_time());
         if self.state.count_requests() > UNBATCHED_REQUEST_COUNT
             && !batch_delay.is_zero()
             && now < self.state.options.deadline

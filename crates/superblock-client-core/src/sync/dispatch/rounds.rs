@@ -295,10 +295,12 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
             claims.flat_map(|claim| state.list_machines(claim.peer).map(move |endpoint| (claim, endpoint))),
         );
     }
+    let open_rounds = Vec::from_iter(state.list_requests().filter(|(_, entry, purpose)| {
+        matches!(purpose, Purpose::Round { .. })
+            && machines.iter().any(|(_, endpoint)| *endpoint == entry.endpoint)
+    }));
     machines.retain(|(claim, endpoint)| {
-        let mut rounds = state.list_requests().filter(|(_, entry, purpose)| {
-            entry.endpoint == *endpoint && matches!(purpose, Purpose::Round { .. })
-        });
+        let mut rounds = open_rounds.iter().copied().filter(|(_, entry, _)| entry.endpoint == *endpoint);
         // Without a further round, the claims of a peer that has only lost earlier tips would never stall.
         let is_counted = |(id, ..): &(RequestId, _, _)| {
             state.evidence().has_failed_claimant(claim) || !state.verifier.timeouts().has_expired(*id)

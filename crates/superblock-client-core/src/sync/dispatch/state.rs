@@ -211,7 +211,12 @@ impl SyncState {
     }
 
     pub(super) fn list_requests(&self) -> impl Iterator<Item = (RequestId, &Entry, Purpose)> + Clone {
-        self.purposes.iter().map(|(id, (_, purpose))| (*id, &self.table.entries()[id], *purpose))
+        // Both maps are ordered by id, so one pass replaces a lookup for each request.
+        let mut entries = self.table.entries().iter();
+        self.purposes.iter().map(move |(id, (_, purpose))| {
+            let (_, entry) = entries.find(|(other, _)| *other == id).expect("each purpose has an entry");
+            (*id, entry, *purpose)
+        })
     }
 
     pub(super) fn get_request(&self, id: RequestId) -> Option<(Endpoint, Purpose)> {

@@ -36,7 +36,7 @@ impl Planner<'_> {
         let missing_count = count.saturating_sub(self.evidence.get_tip(tip).count_samples_after(start));
         // A slow claimant gets spare samples, because one that is missing later would cost it a round.
         let spare_count =
-            if missing_count > 0 && self.state.get_service(tip) > Service::Prompt { count / 4 } else { 0 };
+            if missing_count > 0 && self.get_service(tip) > Service::Prompt { count / 4 } else { 0 };
         let mut gap = AuditGap::default();
         self.evidence.require_samples(tip, start, missing_count + spare_count, &mut gap);
         self.request_gap(tip, gap)
@@ -56,7 +56,7 @@ impl Planner<'_> {
         if tip.proof().is_none() && tip.sample_count() == 0 {
             let (work, rival_work) = (tip.block().work, self.get_work(rival));
             // A slow forger that passes by luck costs a round of several seconds.
-            let is_slow = self.state.get_service(index) > Service::Prompt;
+            let is_slow = self.get_service(index) > Service::Prompt;
             let count = if is_slow { ABRIDGED_SAMPLE_COUNT } else { FIRST_SAMPLE_COUNT };
             let draws = (rival_work < work).then_some((rival_work.saturating_sub(work - rival_work), count));
             self.request_gap(index, AuditGap { heights: Vec::new(), draws: Vec::from_iter(draws) });

@@ -39,15 +39,13 @@ impl Planner<'_> {
         lighter: &[TipIndex],
     ) -> Step<(Vec<Requirement>, bool)> {
         let evidence = self.evidence;
-        let mut rivals = lighter.to_vec();
-        rivals.retain(|&rival| {
-            !evidence.is_settled(leader, rival) && !evidence.is_audit_remembered(leader, rival)
-        });
+        let mut rivals = evidence.list_unsettled_tips(leader, lighter);
+        rivals.retain(|&rival| !evidence.is_audit_remembered(leader, rival));
         // A peer that is catching up claims a heavier tip in each answer, and only the last one needs an audit.
         let candidates = rivals.clone();
         let may_be_beaten = |heavier| {
             candidates.contains(&heavier)
-                && (self.state.get_service(heavier) < Service::Stalled
+                && (self.get_service(heavier) < Service::Stalled
                     || evidence.find_audited_tip(leader, heavier).is_some())
         };
         rivals.retain(|&rival| {
@@ -56,7 +54,7 @@ impl Planner<'_> {
         let are_many = rivals.len() > UNSCREENED_RIVAL_COUNT;
         rivals.retain(|&rival| evidence.find_audited_tip(leader, rival).is_none());
         let is_complete = rivals.extract_if(.., |rival| self.request_anchor(leader, *rival)).count() == 0;
-        if self.state.get_service(leader) > Service::Prompt {
+        if self.get_service(leader) > Service::Prompt {
             wait_until(self.screen_against_one(leader, &rivals))?;
         } else if !rivals.is_empty() {
             wait_until(!self.request_extension(leader, lighter))?;
@@ -78,8 +76,7 @@ impl Planner<'_> {
         )?;
         let (mut requirements, mut unresolved, mut race) = (Vec::new(), Vec::new(), None);
         let has_open_audit = rivals.iter().any(|(rival, fork)| {
-            self.state.get_service(*rival) == Service::Prompt
-                && fork.ratio <= evidence.policy().close_race_ratio
+            self.get_service(*rival) == Service::Prompt && fork.ratio <= evidence.policy().close_race_ratio
         });
         let mut others = OtherRivals {
             are_many,
@@ -110,13 +107,13 @@ impl Planner<'_> {
         }
         // A rival that has no open question waits for the leader, and is not set aside for that.
         let is_slow =
-            |rival: &TipIndex| self.state.get_service(*rival) > Service::Prompt && self.is_queried(*rival);
+            |rival: &TipIndex| self.get_service(*rival) > Service::Prompt && self.is_queried(*rival);
         let slow: Vec<_> = unresolved.iter().copied().filter(is_slow).collect();
-        if !slow.is_empty() && self.state.get_service(leader) == Service::Prompt {
+        if !slow.is_empty() && self.get_service(leader) == Service::Prompt {
             self.record_blockers(leader, &slow);
         }
         let have_stalled =
-            slow == unresolved && slow.iter().all(|rival| self.state.get_service(*rival) == Service::Stalled);
+            slow == unresolved && slow.iter().all(|rival| self.get_service(*rival) == Service::Stalled);
         let is_early = slow == unresolved
             && !requirements.is_empty()
             && (has_passed_screen(tip) || tip.proof().is_some());
@@ -146,12 +143,12 @@ impl Planner<'_> {
                 _ => true,
             };
         let (is_examined, is_slow) =
-            (is_screened && fork.is_located(), self.state.get_service(rival) > Service::Prompt);
+            (is_screened && fork.is_located(), self.get_service(rival) > Service::Prompt);
         if let Some(reason) = self.evidence.find_close_race(leader, &requirement) {
             // One close race suffices for a refusal, and none matters while a heavier tip stands.
             let is_first = fork.is_bracketed()
                 && !self.is_outranked(leader)
-                && *others.race_rivals.entry(self.state.get_service(rival)).or_insert(rival) == rival;
+                && *others.race_rivals.entry(self.get_service(rival)).or_insert(rival) == rival;
             if is_slow && !fork.is_bracketed() {
                 self.start_rival_screen(rival, leader);
             } else if is_slow && is_first {
@@ -184,7 +181,7 @@ impl Planner<'_> {
     fn request_anchor(&mut self, leader: TipIndex, rival: TipIndex) -> bool {
         self.evidence.find_remembered_audit(leader, rival).is_some_and(|audit| {
             audit.anchor.height <= self.evidence.get_tip(rival).block().height
-                && self.state.get_service(rival) == Service::Prompt
+                && self.get_service(rival) == Service::Prompt
                 && !self.require_block(rival, audit.anchor.height)
         })
     }
@@ -195,7 +192,7 @@ impl Planner<'_> {
         let has_proof = self.evidence.get_tip(tip).proof().is_some();
         let is_audit_next = has_proof
             && self.state.first_download.is_some()
-            && self.state.get_service(tip) == Service::Prompt
+            && self.get_service(tip) == Service::Prompt
             && fork.ratio <= EXPENSIVE_RATIO
             && self
                 .evidence
@@ -236,7 +233,7 @@ impl Planner<'_> {
             let fork = self.search_fork(tip, other);
             has_passed &= match fork.is_bracketed() {
                 true => self.require_screen(tip, &fork.start),
-                false => self.state.get_service(other) == Service::Stalled,
+                false => self.get_service(other) == Service::Stalled,
             };
         }
         has_passed
@@ -256,9 +253,8 @@ impl Planner<'_> {
         let tip_count =
             ranking.iter().position(|tip| Some(*tip) == common_tip).map_or(ranking.len(), |index| index + 1);
         for (rank, &tip) in ranking[..tip_count].iter().take_while(is_unproven).enumerate().skip(1) {
-            let (settled, rivals): (Vec<_>, Vec<_>) =
-                ranking[rank + 1..].iter().partition(|rival| evidence.is_settled(tip, **rival));
-            if !settled.is_empty() && is_suffix_needed {
+            let rivals = evidence.list_unsettled_tips(tip, &ranking[rank + 1..]);
+            if rivals.len() < ranking[rank + 1..].len() && is_suffix_needed {
                 self.request_suffix(tip);
             }
             self.screen_against_one(tip, &rivals);
@@ -269,13 +265,12 @@ impl Planner<'_> {
     /// costs less than a search for each. Returns whether the others can follow.
     fn screen_against_one(&mut self, index: TipIndex, rivals: &[TipIndex]) -> bool {
         let (evidence, tip) = (self.evidence, self.evidence.get_tip(index));
-        let rival = rivals.iter().max_by_key(|rival| {
-            (Reverse(self.state.get_service(**rival)), evidence.list_claims(**rival).count())
-        });
+        let rival = rivals
+            .iter()
+            .max_by_key(|rival| (Reverse(self.get_service(**rival)), evidence.list_claims(**rival).count()));
         let is_screened =
             tip.proof().is_some() || tip.sample_count() >= FORK_SAMPLE_COUNT + tip.unanswered_points().len();
-        let Some(&rival) =
-            rival.filter(|rival| !is_screened && self.state.get_service(**rival) < Service::Stalled)
+        let Some(&rival) = rival.filter(|rival| !is_screened && self.get_service(**rival) < Service::Stalled)
         else {
             return true;
         };

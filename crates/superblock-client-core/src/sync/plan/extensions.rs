@@ -55,7 +55,7 @@ impl Planner<'_> {
     /// A prompt tip that may extend `base` counts as an extension until its last blocks arrive.
     fn is_extension(&self, tip: TipIndex, base: TipIndex) -> bool {
         match self.evidence.get_tip(tip).walk().headers() {
-            [] => may_extend(self.evidence, tip, base) && self.state.get_service(tip) == Service::Prompt,
+            [] => may_extend(self.evidence, tip, base) && self.get_service(tip) == Service::Prompt,
             _ => self.evidence.is_on_chain(tip, base),
         }
     }
@@ -65,12 +65,12 @@ impl Planner<'_> {
         let tips = ranking.iter().map(|index| (*index, self.evidence.get_tip(*index))).enumerate().rev();
         let audited = tips.filter(|(_, (index, tip))| {
             tip.sample_count() > 0
-                && match self.state.get_service(*index) {
+                && match self.get_service(*index) {
                     Service::Prompt => true,
                     Service::Slow => {
                         has_large_audit(tip)
                             && ranking.iter().any(|other| {
-                                self.state.get_service(*other) == Service::Prompt
+                                self.get_service(*other) == Service::Prompt
                                     && (self.is_extension(*other, *index)
                                         || self.evidence.is_on_chain(*index, *other))
                             })

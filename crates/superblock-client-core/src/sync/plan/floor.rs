@@ -45,7 +45,7 @@ impl Planner<'_> {
         let reason = UndecidedReason::BelowAttestedWork { work: self.get_work(winner), attested_work };
         (self.plan.blocker, self.plan.needs_attestations) = (Some(reason.clone()), true);
         if self.state.now() >= self.get_blocker_timeout()
-            && heavier.iter().all(|tip| self.state.get_service(*tip) == Service::Stalled)
+            && heavier.iter().all(|tip| self.get_service(*tip) == Service::Stalled)
         {
             return Halt::Refuse(reason);
         }

@@ -142,7 +142,7 @@ impl Planner<'_> {
                 self.require_block(leader, rival_tip.block().height);
             }
             // The named ancestors locate the fork without the rival, which may have lost its tip or its link.
-            let is_unserved = |claim: &&ClaimRecord| match self.state.get_service(rival) {
+            let is_unserved = |claim: &&ClaimRecord| match self.get_service(rival) {
                 Service::Prompt => false,
                 Service::Slow => claim.is_inherited,
                 // An honest peer makes few claims, and each costs up to five headers here.

@@ -39,8 +39,7 @@ impl Planner<'_> {
     /// other tips in each answer, and disputes with all of those would use up the header budget.
     pub(super) fn wait_for_heavier_known_tips(&mut self, leader: TipIndex) -> Step<()> {
         let evidence = self.evidence;
-        let is_final =
-            evidence.rank_tips().first() == Some(&leader) && !evidence.policy().allows_overruling();
+        let is_final = self.ranking.first() == Some(&leader) && !evidence.policy().allows_overruling();
         let Some(proof) = evidence.get_tip(leader).proof().filter(|_| is_final) else { return Ok(()) };
         let unbeaten = evidence.list_unbeaten_tips(leader, proof);
         match unbeaten.iter().any(|tip| tip.work > self.get_work(leader)) {

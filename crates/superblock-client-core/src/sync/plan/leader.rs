@@ -23,7 +23,7 @@ impl<'a> Planner<'a> {
             None => ranking
                 .iter()
                 .copied()
-                .find(|tip| self.state.get_service(*tip) == Service::Prompt)
+                .find(|tip| self.get_service(*tip) == Service::Prompt)
                 .filter(|tip| self.is_worth_prefetching(*tip)),
         };
         // A hedge may have brought the proof.
@@ -53,9 +53,7 @@ impl<'a> Planner<'a> {
         evidence.check_floor(leader).map_err(Halt::Refuse)?;
         self.get_query(leader);
         // Each round of a slow claimant takes seconds, so its second one has all that can expose it.
-        if self.state.get_service(leader) > Service::Prompt
-            && tip.sample_count() > tip.unanswered_points().len()
-        {
+        if self.get_service(leader) > Service::Prompt && tip.sample_count() > tip.unanswered_points().len() {
             if evidence.count_headers() <= HEADER_BUDGET / 3 {
                 self.request_suffix(leader);
             }
@@ -120,7 +118,7 @@ impl<'a> Planner<'a> {
         }
         let is_screen_open = tip.proof().is_none() && !tip.unanswered_points().is_empty();
         let extent = match self.is_speculative(leader) {
-            _ if is_screen_open && self.state.get_service(leader) == Service::Prompt => None,
+            _ if is_screen_open && self.get_service(leader) == Service::Prompt => None,
             false => Some(ProofExtent::Whole),
             true => self.can_afford_download(leader).then_some(ProofExtent::Prefetch),
         };
@@ -142,7 +140,7 @@ impl<'a> Planner<'a> {
         let is_candidate = |(tip, _): &(TipIndex, _)| {
             has_large_audit(evidence.get_tip(*tip))
                 && evidence.get_tip(*tip).sample_count() > evidence.get_tip(leader).sample_count()
-                && self.state.get_service(*tip) < Service::Stalled
+                && self.get_service(*tip) < Service::Stalled
         };
         let (tip, requirement) = evidence.list_substitute_audits(leader, stored).find(is_candidate)?;
         let gap = evidence.find_audit_gap(tip, evidence.get_tip(tip).proof()?, &requirement)?;

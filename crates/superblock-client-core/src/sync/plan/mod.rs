@@ -129,6 +129,9 @@ struct Planner<'a> {
     state: &'a SyncState,
     evidence: &'a Evidence,
     plan: Plan,
+    /// The unrefuted tips, the heaviest first. A plan compares each with all others, so these facts are computed once.
+    ranking: Vec<TipIndex>,
+    services: BTreeMap<TipIndex, Service>,
     /// Whether any peer has been refuted, or any claimant slow.
     has_misbehaviour: bool,
     /// The tip that is expected to win.
@@ -146,8 +149,11 @@ impl<'a> Planner<'a> {
                         .get_machine(Endpoint { peer: claim.peer.0, replica: claim.replica.unwrap_or(0) })
                         .is_slow
             });
+        let ranking = evidence.rank_tips();
         Self {
             state,
+            services: ranking.iter().map(|tip| (*tip, state.get_service(*tip))).collect(),
+            ranking,
             evidence,
             plan: Plan::default(),
             has_misbehaviour,
@@ -197,7 +203,7 @@ impl<'a> Planner<'a> {
 
     /// Examines the tips from the heaviest down, for as long as all heavier ones are slow.
     fn select_winner(&mut self) -> Step<VerifiedChain> {
-        let (evidence, mut ranking) = (self.evidence, self.evidence.rank_tips());
+        let (evidence, mut ranking) = (self.evidence, self.ranking.clone());
         self.expected_winner = ranking.first().copied();
         wait_until(evidence.list_drawn_peers().next().is_some() || evidence.peers().is_empty())?;
         self.prefetch_proof(&ranking)?;
@@ -220,7 +226,7 @@ impl<'a> Planner<'a> {
             {
                 self.draw_supporters();
             }
-            let is_prompt = self.state.get_service(tip) == Service::Prompt;
+            let is_prompt = self.get_service(tip) == Service::Prompt;
             let result = self.examine_tip(tip, &lighter);
             if result.is_ok() || is_prompt {
                 self.expected_winner = Some(tip);
@@ -271,7 +277,7 @@ impl<'a> Planner<'a> {
             }
         }
         self.widen_sample();
-        self.asks_skipped_peers |= self.state.get_service(first_tip) == Service::Stalled;
+        self.asks_skipped_peers |= self.get_service(first_tip) == Service::Stalled;
         Err(Halt::Pending)
     }
 
@@ -303,7 +309,7 @@ impl<'a> Planner<'a> {
         let (stalled, served): (Vec<TipIndex>, Vec<_>) = ranking
             .iter()
             .partition(|tip| evidence.list_claims(**tip).all(|claim| evidence.has_expired(claim)));
-        let prompt_tip = served.iter().find(|tip| self.state.get_service(**tip) == Service::Prompt);
+        let prompt_tip = served.iter().find(|tip| self.get_service(**tip) == Service::Prompt);
         let (heaviest, work) = (*ranking.first()?, self.get_work(*prompt_tip.or(served.first())?));
         let heavier = Vec::from_iter(stalled.into_iter().filter(|tip| self.get_work(*tip) > work));
         let is_final = heavier.contains(&heaviest)
@@ -322,7 +328,7 @@ impl<'a> Planner<'a> {
             self.evidence.list_claimants(slow).into_iter().flat_map(|peer| self.state.list_machines(peer));
         let answered_at =
             machines.map(|endpoint| self.state.get_machine(endpoint).answered_at).max().unwrap_or_default();
-        slow.iter().all(|tip| self.state.get_service(*tip) == Service::Stalled)
+        slow.iter().all(|tip| self.get_service(*tip) == Service::Stalled)
             && self.state.now().saturating_sub(answered_at) >= self.get_blocker_timeout()
     }
 
@@ -336,6 +342,10 @@ impl<'a> Planner<'a> {
 
     fn has_only_unready_claimants(&self, tip: TipIndex) -> bool {
         self.evidence.list_claims(tip).all(|claim| claim.ready_request.is_none())
+    }
+
+    fn get_service(&self, tip: TipIndex) -> Service {
+        self.services.get(&tip).copied().unwrap_or(Service::Stalled)
     }
 
     fn get_work(&self, tip: TipIndex) -> Work {

@@ -35,10 +35,10 @@ impl Planner<'_> {
     /// Returns the prompt tip with the most claimants, if it has several. It is only a guess at the winner.
     pub(super) fn find_common_tip(&self) -> Option<TipIndex> {
         let counts = self
-            .evidence
-            .rank_tips()
-            .into_iter()
-            .filter(|tip| self.state.get_service(*tip) == Service::Prompt)
+            .ranking
+            .iter()
+            .copied()
+            .filter(|tip| self.get_service(*tip) == Service::Prompt)
             .map(|tip| (self.evidence.list_claims(tip).count(), tip));
         counts.max_by_key(|(count, _)| *count).filter(|(count, _)| *count > 1).map(|(_, tip)| tip)
     }
@@ -184,14 +184,13 @@ impl Planner<'_> {
     pub(super) fn refresh_claims_early(&mut self, slow: &[TipIndex]) {
         let (state, evidence) = (self.state, self.evidence);
         let delay = evidence.policy().request_timeout / 5;
+        let has_stall = evidence.claims().iter().any(|claim| claim.state != ClaimState::Standing);
+        if has_stall || !evidence.policy().allows_overruling() {
+            return;
+        }
         let rounds = state.list_rounds().filter(|round| slow.contains(&round.tip));
         let start_times = rounds.filter_map(|round| round.first_attempt_at);
-        let has_stall = evidence.claims().iter().any(|claim| claim.state != ClaimState::Standing);
-        let is_enabled = evidence.policy().allows_overruling() && !has_stall;
-        let Some(due_time) = start_times.min().filter(|_| is_enabled).map(|time| time.saturating_add(delay))
-        else {
-            return;
-        };
+        let Some(due_time) = start_times.min().map(|time| time.saturating_add(delay)) else { return };
         // Each further round of a slow claimant would otherwise cost a request to every peer.
         if state.now() < due_time || due_time > delay.saturating_mul(7) {
             return;
@@ -215,7 +214,7 @@ impl Planner<'_> {
     pub(super) fn refresh_against_orphans(&mut self, winner: TipIndex, unserved: &[TipIndex]) {
         let evidence = self.evidence;
         let may_be_orphan = |tip: &TipIndex| {
-            self.state.get_service(*tip) == Service::Stalled
+            self.get_service(*tip) == Service::Stalled
                 && evidence.list_claims(*tip).all(|claim| evidence.is_near(winner, claim))
         };
         if !evidence.policy().allows_overruling() && unserved.iter().all(may_be_orphan) {

@@ -38,12 +38,11 @@ impl Planner<'_> {
         let is_preferred = |other: &TipIndex| {
             self.get_work(*other) > self.get_work(tip)
                 && !evidence.is_recent_ancestor(tip, *other)
-                && self.state.get_service(*other) == Service::Slow
+                && self.get_service(*other) == Service::Slow
         };
         let count_near_claims =
             || evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
-        evidence.rank_tips().iter().any(is_preferred)
-            && count_near_claims() < evidence.policy().supporter_count
+        self.ranking.iter().any(is_preferred) && count_near_claims() < evidence.policy().supporter_count
     }
 
     /// Returns whether a speculative `tip` may download a proof of usual length, besides those that are requested.
@@ -68,10 +67,10 @@ impl Planner<'_> {
                 && has_large_audit(self.evidence.get_tip(*other))
                 // The rounds about a tip without a query are not repeated, and never time out.
                 && self.plan.queries.contains_key(other)
-                && self.state.get_service(*other) == Service::Slow
+                && self.get_service(*other) == Service::Slow
         };
         (self.evidence.estimate_headers(tip, requirement) <= SPECULATIVE_HEADER_LIMIT
             || !self.is_speculative(tip))
-            && !(is_large && self.evidence.rank_tips().iter().any(is_audited))
+            && !(is_large && self.ranking.iter().any(is_audited))
     }
 }
