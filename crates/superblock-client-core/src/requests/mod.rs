@@ -329,6 +329,7 @@ impl RequestTable {
         self.status_count
     }
 
+    #[cfg(feature = "random-policy")]
     pub(crate) fn count_nodes(&self) -> usize {
         self.keys.len()
     }

@@ -226,19 +226,19 @@ fn silence_moves_the_hello_to_other_machines_and_costs_few_packets() {
     assert_eq!(driver.seek_entry(45_000), Admission::Pending);
     let datagrams = driver.list_datagrams();
     let machines = std::collections::BTreeSet::from_iter(datagrams.iter().map(|(_, endpoint, _)| *endpoint));
-    assert_eq!(driver.list_datagram_times()[..8], [0, 300, 300, 600, 600, 600, 600, 900]);
+    assert_eq!(driver.list_datagram_times()[..8], [0, 600, 1800, 1800, 4200, 9000, 18_600, 28_200]);
     assert_eq!(machines.len(), datagrams.len());
-    assert!(datagrams.len() <= 20 && driver.list_connect_times().len() <= 5, "{:?}", driver.actions);
+    assert!(datagrams.len() <= 9 && driver.list_connect_times().len() <= 3, "{:?}", driver.actions);
 }
 
 #[test]
-fn a_long_wait_costs_three_hellos_with_a_limit_and_then_nothing() {
+fn a_long_wait_costs_two_hellos_with_a_limit_and_then_nothing() {
     let mut driver = Driver::new(TrafficBudget::default());
     driver.seek_entry(100);
     let entry = driver.answer_hello(20_000);
     assert_eq!(driver.seek_entry(19_900), Admission::Queued { due_time: Duration::from_millis(20_100) });
-    assert_eq!(driver.list_datagram_times(), [0, 100, 300, 500]);
-    assert_eq!(driver.actions.len(), 4);
+    assert_eq!(driver.list_datagram_times(), [0, 100, 300]);
+    assert_eq!(driver.actions.len(), 3);
     for (.., request) in &driver.list_datagrams()[1..] {
         assert!(
             matches!(request, DatagramRequest::Hello { wait_limit_ms: Some(..=10_000), .. }),
@@ -266,7 +266,15 @@ fn a_rejected_entry_leaves_the_call_its_ticket() {
     assert_eq!(driver.seek_entry(0), Admission::Admitted(lure));
     driver.search.reject_entry(lure);
     assert_eq!(driver.seek_entry(5000), Admission::Queued { due_time: Duration::from_millis(20_100) });
-    assert_eq!(driver.actions.len(), 4);
+    assert_eq!(driver.actions.len(), 3);
+}
+
+#[test]
+fn one_ticket_and_silence_are_no_overload() {
+    let mut driver = Driver::new(TrafficBudget::default());
+    driver.seek_entry(100);
+    driver.answer_hello(900_000);
+    assert_eq!(driver.seek_entry(30_000), Admission::Pending);
 }
 
 #[test]
@@ -275,8 +283,11 @@ fn the_retry_of_an_overloaded_call_keeps_its_ticket() {
     let mut driver = Driver::new(TrafficBudget::new(tickets.clone()));
     driver.seek_entry(100);
     let (entry, due_time) = (driver.answer_hello(60_000), Duration::from_millis(60_100));
-    assert_eq!(driver.seek_entry(599), Admission::Pending);
-    assert_eq!(driver.seek_entry(100), Admission::Overloaded { due_time });
+    for _ in 0..3 {
+        assert_eq!(driver.seek_entry(100), Admission::Pending);
+        driver.answer_hello(900_000);
+    }
+    assert_eq!(driver.seek_entry(0), Admission::Overloaded { due_time });
 
     let mut driver = Driver::new(TrafficBudget::new(tickets).clone_at(due_time));
     assert_eq!((driver.seek_entry(0), driver.actions.len()), (Admission::Admitted(entry), 0));

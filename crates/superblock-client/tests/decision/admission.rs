@@ -208,6 +208,16 @@ fn a_staller_behind_tickets_is_named_and_complained_about() {
 }
 
 #[test]
+fn monitors_let_a_sync_name_a_staller_behind_tickets_on_a_busy_network() {
+    let false_claim = build_false_claim(&HONEST, 3000, 2.0);
+    let staller = SimulatedPeer::from_queue(&false_claim, |_, _| Duration::from_secs(900));
+    let peers = [vec![staller], vec![build_queueing_peer(0); LIST_LENGTH - 1]].concat();
+    for record in run_syncs(peers, 10, |setup| *setup = setup.clone().with_monitors(&HONEST)) {
+        assert_blocked_by(&record, [0]);
+    }
+}
+
+#[test]
 fn the_only_honest_peer_is_not_overruled_while_its_ticket_is_pending() {
     for wait_seconds in [3, 8, 30] {
         let peers = oppose_peer(build_queueing_peer(wait_seconds), LIST_LENGTH - 1);

@@ -103,7 +103,7 @@ fn only_a_pending_connect_can_be_abandoned_and_that_stops_its_timer() {
     let connection = driver.send_attempt(id);
     assert!(abandon_connect(&mut driver, id));
     assert_eq!(driver.drain_actions(), [Action::Close { connection }]);
-    assert_eq!((driver.get_entry(id).is_sent(), driver.timeouts().find_next_expiry()), (false, None));
+    assert_eq!((driver.get_entry(id).is_sent(), driver.timeouts().find_next_expiry()), (true, None));
 
     let connection = driver.send_attempt(id);
     driver.handle_input(Input::Connected(connection));

@@ -200,7 +200,8 @@ impl SyncState {
     }
 
     /// Returns whether the peer of `claim` has given tickets instead of data for as long as a round's timeout. A first ticket
-    /// that is due before the deadline is awaited. A loaded network, or an attested tip, shows that the wait is honest.
+    /// that is due before the deadline is awaited. An attested tip, or without attestations a loaded network,
+    /// shows that the wait is honest.
     pub(super) fn has_lasting_wait(&self, claim: &ClaimRecord) -> bool {
         let latest_start = self.clock().elapsed().checked_sub(self.evidence().policy().request_timeout);
         let is_lasting = self.list_machines(claim.peer).any(|endpoint| {
@@ -211,7 +212,9 @@ impl SyncState {
         });
         let busy_count = self.table.machines().values().filter(|machine| machine.is_busy).count();
         let is_loaded = self.is_loaded || (busy_count >= 3 && self.may_be_loaded());
-        is_lasting && !is_loaded && !self.evidence().is_attested_block(claim.tip)
+        is_lasting
+            && (!is_loaded || self.evidence().is_attested())
+            && !self.evidence().is_attested_block(claim.tip)
     }
 
     /// Returns whether half of a widened sample is known not to serve `tip`. A stall of any other tip could not let
