@@ -3,7 +3,7 @@
 **Problem.** In 0.4.0 a confirmation connected to all 8 peers, and 12% payments cut the capacity of a cluster to 15%. Sends, searches and their exchanges each had a rule
 for "late", none knew of admission, and a follower polled at full rate through an overload.
 
-**Decision.** Each of these calls is a handler of one state machine in the core. A round of requests to one peer is one need of the scheduler, which
+**Decision.** Each of these calls is a handler of one state machine in the core. A round of requests to one peer is one need of the [scheduler](scheduler.md), which
 repeats, holds and hedges it. A handler only asks whether a peer is late.
 
 ## Costs
@@ -45,6 +45,15 @@ One proof suffices, so the others are asked only after a denial (all at once), o
 | All peers for a payment less than k deep | Not built. It would pass the benchmark, whose payments are old, and help no real wallet. It is the only way to be sure of the *first* block of a repeated transaction; now a hostile peer can lower the count in one call. |
 | Openings by datagram from the entry | Not built. The id needs a connection anyway, on which an opening adds 3 packets. A datagram would save about one, and show the path the block of each payment. |
 | The id by datagram | Not built. It needs encryption without forward secrecy, and a key agreement costs what the handshake does. |
+
+The fastest of 8 connections also hid losses and slow circuits. In alternating runs of about 200 confirmations on real TCP, with development builds for the last column:
+
+| median ms | 0.4.0 | one peer first | three at once |
+|---|---|---|---|
+| a proxy with the delays of Tor | 4,790 | 5,271 | **4,677** |
+| 10% loss | 849 to 869 | **1,168** | 1,129, if the sync had lost a datagram |
+
+So three peers are asked at once behind a proxy. The rule for losses gained almost nothing, for a reason that I did not find, and was dropped. A confirmation on a lossy link is thus slower than in 0.4.0.
 
 ## A send asks an entry first
 

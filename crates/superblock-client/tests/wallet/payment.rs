@@ -180,6 +180,18 @@ async fn confirmation_makes_one_connection_and_a_stalled_peer_adds_two() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn confirmation_behind_a_proxy_asks_three_peers_at_once() {
+    let network = TestNetwork::new(24);
+    network.set_round_trip(Duration::from_millis(100));
+    let mut options = network.build_tcp_options();
+    options.sync.transport = superblock_client::Transport::Proxy;
+    let report =
+        network.open_with_options(options).confirm(build_transaction("main", 7).compute_id(), TIMEOUT).await;
+    assert_eq!(report.unwrap().get_status(), PaymentStatus::Confirmed);
+    assert_eq!(network.count_requests(|request| matches!(request, Request::Inclusion { .. })), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn failure_is_never_reported_as_not_found() {
     let id = build_transaction("absent", 5).compute_id();
     for (silent_count, expected_status, expected_reason) in [

@@ -14,11 +14,14 @@ use superblock_wire::{Claim, Request, message::MAXIMUM_PENDING_IDS};
 use super::proofs::{Item, Proofs};
 use crate::{
     query::exchanges::{ExchangeState, Exchanges},
-    sync::Endpoint,
+    sync::{Endpoint, Transport},
 };
 
 /// The items of one batch. Its requests fit a node's limit per connection.
 const BATCH_LENGTH: usize = 256;
+/// The circuits of a proxy differ in speed, so this many peers get the items at once there, up to this many items.
+const RACE_PEER_COUNT: usize = 3;
+const RACE_ITEM_LIMIT: usize = 8;
 
 /// What a peer gets when it has answered all earlier requests.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,8 +88,12 @@ impl Batches {
     }
 
     fn assign_batch(&mut self, proofs: &Proofs<'_>, exchanges: &mut Exchanges, position: usize) {
+        let is_racing = exchanges.setup.transport == Transport::Proxy
+            && position < RACE_PEER_COUNT
+            && proofs.unproven.len() <= RACE_ITEM_LIMIT;
         let items = proofs.unproven.iter().filter(|item| {
-            !self.list_asked_positions(item).contains(&position) && self.needs_another_peer(proofs, item)
+            !self.list_asked_positions(item).contains(&position)
+                && (is_racing || self.needs_another_peer(proofs, item))
         });
         let batch: BTreeSet<_> = items.take(BATCH_LENGTH).copied().collect();
         let peer = &mut self.peers[position];
