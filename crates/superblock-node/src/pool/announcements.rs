@@ -17,8 +17,10 @@ const ANNOUNCED_WEIGHT: usize = ANNOUNCED_BLOCK_COUNT * MAXIMUM_PAYLOAD_BYTES;
 const MAXIMUM_WEIGHT: usize = ANNOUNCED_WEIGHT + ANNOUNCED_WEIGHT / 8;
 /// For more new offers than this, the whole pool is ranked again.
 const MAXIMUM_CANDIDATE_COUNT: usize = 256;
-/// A node receives a pushed transaction two or three times. Above this size, a request costs fewer bytes.
-const MAXIMUM_PUSHED_TRANSACTION_BYTES: usize = 2048;
+/// A node receives a transaction that peers push on two or three times. Above this size, a request costs fewer bytes.
+const MAXIMUM_RELAYED_PUSH_BYTES: usize = 512;
+/// The limit for a transaction that no peer has offered, whose push is the receiver's first copy.
+const MAXIMUM_FIRST_PUSH_BYTES: usize = 2048;
 
 #[derive(Clone, Copy)]
 pub(super) struct AnnouncedId {
@@ -109,8 +111,9 @@ impl Announcements {
         let (id, byte_count) = (ranked.entry.id, ranked.entry.transaction.0.len());
         let class = RankClass::from_rank(ranked.rank).max(queues.compute_least_class(ranked.entry));
         let pushed_byte_count = &mut self.pushed_byte_counts[usize::from(class.is_backlogged())];
+        let is_relayed = ranked.entry.offers.iter().any(|(source, _)| source.group.is_peer_group());
         let is_pushed = ranked.key > self.last_key
-            && byte_count <= MAXIMUM_PUSHED_TRANSACTION_BYTES
+            && byte_count <= if is_relayed { MAXIMUM_RELAYED_PUSH_BYTES } else { MAXIMUM_FIRST_PUSH_BYTES }
             && *pushed_byte_count + byte_count <= ANNOUNCED_WEIGHT;
         *pushed_byte_count += if is_pushed { byte_count } else { 0 };
         self.last_sequence = class.to_sequence(self.last_sequence);

@@ -53,6 +53,10 @@ impl Group {
         }
     }
 
+    pub fn is_peer_group(self) -> bool {
+        matches!(self, Self::InboundPeers(_) | Self::OutboundPeers(_))
+    }
+
     /// Returns the space of a group from which nothing is evicted.
     pub fn get_reserved_bytes(self) -> Option<usize> {
         match self {

@@ -151,6 +151,27 @@ async fn transaction_is_only_announced_if_it_is_old_long_or_from_that_peer() {
     assert_announced(RelayPeer::connect(&node, &chain).await.1, &old);
 }
 
+/// Other push links of the receiver can deliver a relayed transaction too.
+#[tokio::test]
+async fn transaction_over_512_bytes_is_pushed_only_by_the_first_node() {
+    let chain = create_chain(10, 0);
+    let node = start_node(&chain).await;
+    let (mut sender, _) = RelayPeer::connect(&node, &chain).await;
+    let (mut receiver, _) = RelayPeer::connect(&node, &chain).await;
+    for (byte_count, is_relayed, expected_counts) in
+        [(512, true, (1, 0)), (520, true, (0, 1)), (2048, true, (0, 1)), (2040, false, (1, 0))]
+    {
+        let transaction = build_payment(0, byte_count);
+        if is_relayed {
+            sender.push_transactions(&[transaction]).await;
+        } else {
+            submit_transaction(&node, &transaction);
+        }
+        let update = receiver.read_news().await;
+        assert_eq!((update.transactions.len(), update.offers.len()), expected_counts, "{byte_count} bytes");
+    }
+}
+
 /// The marker takes half a round trip, in which the node treats the peer as one of 0.4.0.
 #[tokio::test]
 async fn transaction_that_precedes_the_marker_of_a_peer_is_announced_to_it() {

@@ -2,7 +2,7 @@
 
 use std::{pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep};
 
 use super::select_push_links;
 use crate::{
@@ -18,6 +18,9 @@ use crate::{
 
 /// The longest time until a peer hears of a transaction.
 const MAXIMUM_INTERVAL: Duration = Duration::from_millis(2500);
+/// The least time from one update with news to the next that pushes nothing. Each such update causes a request, and
+/// both take packets of their own.
+const OFFER_INTERVAL: Duration = Duration::from_millis(500);
 /// An update ends after the transaction that reaches this size, so that it delays no block for long.
 const MAXIMUM_PUSHED_BYTES: usize = 16 << 10;
 
@@ -33,6 +36,8 @@ pub(in crate::peer) struct PoolFeed<'a> {
     sent_selection: Option<bool>,
     /// Whether the last update had no space for all that was announced.
     is_truncated: bool,
+    /// When [`OFFER_INTERVAL`] ends.
+    next_offer_time: Instant,
 }
 
 impl<'a> PoolFeed<'a> {
@@ -48,6 +53,7 @@ impl<'a> PoolFeed<'a> {
             sent_sequence: 0,
             sent_selection: None,
             is_truncated: false,
+            next_offer_time: Instant::now(),
         }
     }
 
@@ -84,6 +90,7 @@ impl<'a> PoolFeed<'a> {
     }
 
     /// Unless `is_due`, returns an update only if a push link has news for the peer, or the selection has changed.
+    /// News that consists only of ids waits for `next_offer_time`.
     fn build_update(&mut self, node: &NodeHandle, is_due: bool) -> Option<PoolUpdate> {
         let (relay, is_first) = (&self.peer.relay, self.sent_selection.is_none());
         if is_first {
@@ -99,11 +106,11 @@ impl<'a> PoolFeed<'a> {
             transactions: Vec::new(),
             offers: Vec::new(),
         };
-        let mut is_needed = is_due || self.sent_selection != Some(update.is_selected);
+        let is_needed = is_due || self.sent_selection != Some(update.is_selected);
         if !is_needed && !update.is_push_link {
             return None;
         }
-        let mut last_sequence = self.sent_sequence;
+        let (mut last_sequence, mut has_news) = (self.sent_sequence, false);
         // A peer that downloads several blocks needs its link for them.
         let peer_height = self.peer.announcement.borrow().tip.height;
         let can_push = update.is_push_link
@@ -120,11 +127,21 @@ impl<'a> PoolFeed<'a> {
                 }
                 None => update.offers.push((class, id)),
             }
-            (last_sequence, is_needed) = (sequence, is_needed || is_news);
+            (last_sequence, has_news) = (sequence, has_news || is_news);
             byte_count < MAXIMUM_PUSHED_BYTES && update.count_entries() < MAXIMUM_BATCH_LENGTH
         });
-        if is_complete && !is_needed {
-            return None;
+        if is_complete && !is_needed && update.transactions.is_empty() {
+            if !has_news {
+                return None;
+            }
+            if Instant::now() < self.next_offer_time {
+                let deadline = self.timer.deadline().min(self.next_offer_time);
+                self.timer.as_mut().reset(deadline);
+                return None;
+            }
+        }
+        if has_news {
+            self.next_offer_time = Instant::now() + OFFER_INTERVAL;
         }
         if is_complete {
             received_ids.clear();
@@ -132,5 +149,46 @@ impl<'a> PoolFeed<'a> {
         (self.sent_sequence, self.sent_selection) = (last_sequence, Some(update.is_selected));
         self.is_truncated = !is_complete;
         Some(update)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_chain::Transaction;
+
+    use super::*;
+    use crate::{
+        memory_network::{MemoryNode, MockPeer, create_genesis},
+        peer::relay::insert_transaction,
+        pool::Origin,
+    };
+
+    #[tokio::test(start_paused = true)]
+    async fn ids_are_batched_for_the_offer_interval_and_pushed_transactions_are_not_delayed() {
+        let genesis = create_genesis(1);
+        let node = MemoryNode::start(&genesis, 1, |_| {});
+        let (handle, announcement) =
+            (&node.context.chain.handle, MockPeer::new(&genesis).state.borrow().1.clone());
+        let (peer, _driver) = Peer::new(1, ([127, 0, 0, 1], 1).into(), None, announcement, Duration::ZERO);
+        peer.relay.receive_sequence(POOL_UPDATE_MARKER);
+        peer.relay.is_selected_by_peer.store(true, Relaxed);
+        let mut feed = PoolFeed::new(Some(handle), &peer, MAXIMUM_INTERVAL);
+        assert_eq!(feed.wait_for_message().await, Message::PoolSequence(POOL_UPDATE_MARKER));
+        assert!(matches!(feed.wait_for_message().await, Message::PoolUpdate(_)));
+        for (byte, (byte_count, expected_delay_ms, expected_pushed_count)) in
+            (0..).zip([(4096, 0, 0), (4096, 500, 0), (256, 0, 1), (4096, 500, 0)])
+        {
+            let (transaction, start_time) = (Transaction(vec![byte; byte_count]), Instant::now());
+            insert_transaction(handle, transaction, Origin::Local, RankClass::default()).unwrap();
+            handle.pool().update_announced_ids();
+            peer.relay.feed_changes.notify_one();
+            let Message::PoolUpdate(update) = feed.wait_for_message().await else {
+                panic!("expected an update")
+            };
+            assert_eq!(
+                (start_time.elapsed().as_millis(), update.transactions.len(), update.count_entries()),
+                (expected_delay_ms, expected_pushed_count, 1)
+            );
+        }
     }
 }
