@@ -29,7 +29,7 @@ node, which then took 5 to 7 ms, and at 300 sends 70 segments of the HTTP submis
 | the same, with one selected peer | 23 | 9.0 | 227 | 165 | 32 | 1,023 |
 
 With one selected peer the push links do not connect the network, and each gap waits for a keepalive. With two, a node has four links, and receives a transaction twice.
-A request saves those bytes but costs more packets, so only transactions over 2 KiB use one.
+A request saves those bytes but costs more packets, so only [longer transactions](#a-slow-downlink) use one.
 
 These were rejected on paper:
 
@@ -64,6 +64,26 @@ In an earlier run, 7 had been unready at some time; that version of the script a
 
 In both pool-flood scenarios, with one core and with four per node, all 1,400 payments were mined within 2 blocks. The first version, like 0.4.0 in the same setting,
 needed a third block for some in `relayed-pool-flood`.
+
+## A slow downlink
+
+A follower should receive at most 1.2 times the blocks' bytes. With 30 sends of 2,048 bytes a second it received 2.82 times. With 2,049 bytes, which were never pushed, it received 1.26 times,
+so the excess was the copies on its push links. Now a node pushes a relayed transaction only up to 512 bytes. The first node still pushes up to 2 KiB, because its push is a first copy.
+Updates that have only ids are 500 ms apart. Compared with the run of 2,049 bytes, that saves 30% of the segments and 5% of the network's bytes, but does not measurably lower the follower's ratio.
+
+The ratio is `downlink_ratio` of `scripts/measure-transactions --downlink-kilobits`, which includes packet headers. Each figure is one run on 20 nodes, with development builds on 3 shared cores.
+
+| sends a second, bytes | downlink, Mbit/s | ratio, before | now | segments per send, before | now | mean delay ms, before | now |
+|---|---|---|---|---|---|---|---|
+| 30, 2,048 | 2 | 2.82 | 1.28, 1.25 | 119 | 85, 83 | 200 | 401, 355 |
+| 30, 2,048 | 1 | 1.58 | 1.28 | 156 | 81 | 159 | 385 |
+| 4, 16,384 | 2 | | 1.16 | | 582 | | 591 |
+| 100, 250 | 1 | 2.85 | 2.92 | 30 | 32 | 168 | 147 |
+| 300, 250 | unlimited | | | 19.2 | 19.6 | 193 | 177 |
+| 5, 250 | unlimited | | | | 143 | | 40 |
+
+Only the longest transactions meet the target. By calculation, the rest at 2 KiB is 5% for the headers of full packets, 10% for an id from each of 16 peers, and the packets of offers, requests and
+block announcements. At 250 bytes the ids alone add 83%, and the fair pool needs each of them. Requests would remove the other copies there, but doubled the delay in the table of options.
 
 ## Details, each with the case that needs it
 
