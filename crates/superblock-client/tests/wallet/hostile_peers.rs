@@ -255,9 +255,12 @@ async fn claim_that_is_queued_at_a_restart_stands() {
             Some(reply)
         });
         let is_first = AtomicBool::new(true);
-        network.peers[0].set_behavior(move |_| match is_first.swap(false, Ordering::Relaxed) {
-            true => Reaction::Answer,
-            false => Reaction::Ignore,
+        // A reply to a hello has no claim.
+        network.peers[0].set_behavior(move |request| {
+            match *request == Request::Claim && is_first.swap(false, Ordering::Relaxed) {
+                true => Reaction::Answer,
+                false => Reaction::Ignore,
+            }
         });
         let report = client.sync(TIMEOUT).await.unwrap();
         assert_eq!(report.stalled_peers, network.network_file.peers[..1], "is_suspension {is_suspension}");
