@@ -24,7 +24,7 @@ fn sync_and_confirm_explain_their_results() {
     let report = workspace.run_json(&format!("{SYNC} --peer {}", node["peer"].as_str().unwrap()), 0);
     assert_eq!((&report["tip"], &report["peers"][0]["peer"]), (&tip, &node["peer"]));
     let text = workspace.run_command(SYNC, 0).stdout;
-    assert!(text.starts_with("Agreed: 2 peers") && text.contains(" 1 round trip,"), "{text}");
+    assert!(text.starts_with("Agreed: 2 peers") && text.contains(" 2 round trips,"), "{text}");
     let text = workspace.run_command(&format!("{SYNC} --timeout 0s"), 3).stdout;
     assert!(text.starts_with("Cannot decide (deadline)"), "{text}");
     workspace.run_command("generate --blocks 10 --seed 9 --output-directory other", 0);
