@@ -142,10 +142,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
     };
     for _ in 0..EVENT_LIMIT {
         record_event();
-        while let Some(action) = network.machine.poll_action() {
-            network.outputs.record_output(network.now);
-            network.perform_action(action);
-        }
+        network.perform_actions();
         if let Some(outcome) = network.machine.poll_outcome() {
             while let Some(&serial) = network.connections.keys().next() {
                 network.close_connection(serial);
@@ -179,6 +176,13 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
 }
 
 impl Network<'_> {
+    fn perform_actions(&mut self) {
+        while let Some(action) = self.machine.poll_action() {
+            self.outputs.record_output(self.now);
+            self.perform_action(action);
+        }
+    }
+
     fn perform_action(&mut self, action: sync::Action) {
         let lacks_address = |endpoint| !self.setup.get_machine(endpoint).has_address;
         match action {
@@ -553,6 +557,8 @@ impl Network<'_> {
             }
             None => return,
         };
+        // The bytes may have started a step, which did not know of the failure.
+        self.perform_actions();
         trace!(?now, connection = ?id, cause, "disconnected");
         self.close_connection(serial);
         self.machine
