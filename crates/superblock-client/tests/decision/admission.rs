@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
-use superblock_client_core::sync::Transport;
+use superblock_client_core::sync::{Transport, UndecidedReason};
 use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
     adversary::{Action, RelayFault},
@@ -204,6 +204,18 @@ fn a_staller_behind_tickets_is_named_and_complained_about() {
             assert_blocked_by(&record, [0]);
             assert_eq!(Vec::from_iter(record.complaints.iter().map(|complaint| complaint.peer)), [0; 3]);
         }
+    }
+}
+
+#[test]
+#[should_panic(expected = "L9: an honest peer is named for its ticket")]
+fn a_peer_with_the_attested_tip_is_not_named_for_its_ticket() {
+    let peers = oppose_peer(build_queueing_peer(60), 7);
+    for record in run_syncs(peers, 10, |setup| *setup = setup.clone().with_monitors(&HONEST)) {
+        assert!(record.outcome.is_attested);
+        let is_named = matches!(record.outcome.result, Err(UndecidedReason::SilentHigherClaim { .. }));
+        assert!(!is_named, "L9: an honest peer is named for its ticket");
+        assert_refuses(&record, "overloaded");
     }
 }
 
