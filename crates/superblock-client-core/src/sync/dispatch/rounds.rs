@@ -427,7 +427,13 @@ fn find_shared_height(evidence: &Evidence, tip: TipIndex) -> u64 {
         .claims()
         .iter()
         .map(|claim| claim.tip)
-        .filter(|other| evidence.get_tip(*other).proof().is_some());
+        .filter(|other| {
+            // The start of a sibling's proof counts too, or each slow sibling would cost a whole update.
+            let (own, other) = (evidence.get_tip(tip), evidence.get_tip(*other));
+            other.proof().is_some()
+                || (own.walk().headers().is_empty()
+                    && other.walk().headers().len() as u64 > 2 * evidence.consensus().suffix_length())
+        });
     let heights = proven_tips.map(|other| {
         let is_near = |leader, rival| {
             may_extend(evidence, leader, rival)
