@@ -109,3 +109,16 @@ Without any change: 27, 771, 999. With all: 0, 376, 551.
 | An unready peer's tip is first tested as an ancestor, with one block | 23, 765, 998 | 0, 432, 930 |
 
 **Rejected.** Skipping the lighter claims of ready peers too: against 56 hostile machines it put 4,064 actions into one second, above the simulator's limit of 4,000 (3,917 without). Letting a beaten known tip replace its peer's own claim. A hostile seed can make an honest node name a false known tip, and that node's real claim would be lost.
+
+## Slow leaders
+
+The scheduler's other timing exposed two older ways to spend the budget.
+
+- **Siblings.** When the claimant of a half-downloaded proof was late, the next sibling tip got a whole update of 103 headers again, up to five times. A partial proof now counts
+  as known. In `forking_miners`, refusals fell from 2 of 100 to 0, and those two syncs from over 830 headers to about 750.
+- **Lighter tips as winners.** A claimant that was late once stays slow, so the plan screened each lighter tip against all the others, and had 350 samples open before it had been charged for them.
+  It now stops that once a slow, heavier tip has answered 16 samples and a fifth of the budget is spent or requested. My first limits, 48 samples and a third of the headers received, changed nothing,
+  and 16 with a third ended at 968 headers. I chose the limits on the one failing sync of `simulate delay` (90 of 100 hostile), which now verifies with 842, so this tail is narrowed and not bounded.
+
+With 353 false tips, one plan took 185 ms, and a sync 18 s of CPU time. Indexing the claims changed nothing by itself, because plans then filled the time that it freed. Reading each peer's claims once
+for each leader, and each tip's service once for each plan, gave 14 ms and 7.5 s. One pass over the requests gave 5.6 s, and a batch interval that grows with the requests 2.9 s. The old retry policy took 1.5 s.

@@ -423,17 +423,13 @@ fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Qu
 
 /// Returns the highest height up to which the known headers probably are those of the proof of `tip`.
 fn find_shared_height(evidence: &Evidence, tip: TipIndex) -> u64 {
-    let proven_tips = evidence
-        .claims()
-        .iter()
-        .map(|claim| claim.tip)
-        .filter(|other| {
-            // The start of a sibling's proof counts too, or each slow sibling would cost a whole update.
-            let (own, other) = (evidence.get_tip(tip), evidence.get_tip(*other));
-            other.proof().is_some()
-                || (own.walk().headers().is_empty()
-                    && other.walk().headers().len() as u64 > 2 * evidence.consensus().suffix_length())
-        });
+    let proven_tips = evidence.claims().iter().map(|claim| claim.tip).filter(|other| {
+        // The start of a sibling's proof counts too, or each slow sibling would cost a whole update.
+        let (own, other) = (evidence.get_tip(tip), evidence.get_tip(*other));
+        other.proof().is_some()
+            || (own.walk().headers().is_empty()
+                && other.walk().headers().len() as u64 > 2 * evidence.consensus().suffix_length())
+    });
     let heights = proven_tips.map(|other| {
         let is_near = |leader, rival| {
             may_extend(evidence, leader, rival)

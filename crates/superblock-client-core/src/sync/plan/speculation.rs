@@ -12,6 +12,7 @@ use super::{
 use crate::sync::dispatch::Service;
 
 const SPECULATIVE_HEADER_LIMIT: usize = HEADER_BUDGET / 2;
+const PROBABLE_WINNER_SAMPLE_COUNT: usize = 16;
 
 /// Returns the headers that the proof of `tip` lacks, if it is no longer than those of most honest chains.
 pub(in crate::sync) fn count_usual_headers(evidence: &Evidence, tip: TipIndex) -> usize {
@@ -43,6 +44,20 @@ impl Planner<'_> {
         let count_near_claims =
             || evidence.list_valid_claims().filter(|claim| evidence.is_near(tip, claim)).count();
         self.ranking.iter().any(is_preferred) && count_near_claims() < evidence.policy().supporter_count
+    }
+
+    /// Returns whether the rest of the header budget is kept for one of the `heavier` tips, which is slow but has answered more
+    /// samples than most forgers do. The lighter tips are then examined only as its rivals.
+    pub(super) fn is_budget_reserved(&self, heavier: &[TipIndex]) -> bool {
+        let is_probable_winner = |index: &TipIndex| {
+            let tip = self.evidence.get_tip(*index);
+            self.get_service(*index) == Service::Slow
+                && tip.sample_count() >= PROBABLE_WINNER_SAMPLE_COUNT + tip.unanswered_points().len()
+        };
+        let open_counts =
+            self.ranking.iter().map(|tip| self.evidence.get_tip(*tip).unanswered_points().len());
+        heavier.iter().any(is_probable_winner)
+            && self.evidence.count_headers() + open_counts.sum::<usize>() > HEADER_BUDGET / 5
     }
 
     /// Returns whether a speculative `tip` may download a proof of usual length, besides those that are requested.
