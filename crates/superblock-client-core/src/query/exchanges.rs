@@ -350,7 +350,7 @@ impl Exchanges {
                 table,
                 &protocol.timeouts,
                 *id,
-                SERVICE_TIME,
+                self.get_service_time(),
             ));
         }
         let wake_time = self.scheduler.finish_step(&mut self.requests);
