@@ -102,15 +102,17 @@ def test_forked_children_draw_their_own_nonces(devnet: Devnet, state_path: str) 
         silent_peer.settimeout(TIMEOUT_SECONDS)
         options = WalletOptions(peers=[f"{'ab' * 64}@127.0.0.1:{silent_peer.getsockname()[1]}"])
         client = WalletClient(devnet.network_path, state_path, options)
-        client.sync(timeout_ms=200)
+        client.sync(timeout_ms=1000)
         for _ in range(3):
             if (process_id := os.fork()) == 0:
-                client.sync(timeout_ms=200)
+                client.sync(timeout_ms=1000)
                 os._exit(0)
             os.waitpid(process_id, 0)
         silent_peer.sendto(b"end", silent_peer.getsockname())
         # The nonce follows the type byte and the tag. A sync's audit samples come from the same seed.
-        nonces = {datagram[9:25] for datagram in iter(lambda: silent_peer.recv(2000), b"end")}
+        datagrams = iter(lambda: silent_peer.recv(2000), b"end")
+        # A hello has bytes 0 and 2 after a constant nonce. The claim request follows the first unanswered hello.
+        nonces = {datagram[9:25] for datagram in datagrams if datagram[25:27] != bytes([0, 2])}
         assert len(nonces) == 4
 
 
