@@ -189,10 +189,12 @@ impl RequestTable {
                 });
             }
             (DatagramReply::Hello { status, .. }, Subject::Hello) => {
-                if !self.has_cookie(endpoint) {
+                let had_cookie = self.has_cookie(endpoint);
+                self.record_status(protocol.timeouts_mut(), endpoint, &status);
+                // Without a cookie, a released request would repeat its hello once per round trip.
+                if !had_cookie && self.has_cookie(endpoint) {
                     self.release_data_requests(endpoint);
                 }
-                self.record_status(protocol.timeouts_mut(), endpoint, &status);
             }
             (DatagramReply::Data { chunk, .. }, Subject::Part(part_index)) => {
                 self.accept_chunk(protocol, sent.id, part_index, &chunk)?;

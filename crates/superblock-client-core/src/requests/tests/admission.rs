@@ -154,3 +154,20 @@ fn a_local_failure_is_not_counted_as_remote() {
         assert_eq!(driver.get_entry(id).remote_failure_count, expected_count);
     }
 }
+
+#[test]
+fn only_a_hello_reply_with_a_cookie_makes_a_data_request_due() {
+    for (cookie_byte, expected_is_due) in [(0, false), (7, true)] {
+        let mut driver = Driver::new();
+        let form = DatagramForm { nonce: None, data: Some((ShortHash::default(), vec![QUERY])) };
+        let id = driver.open_request(MACHINE, Some(form));
+        let [DatagramRequest::Hello { tag, .. }] = driver.send_flight(id)[..] else {
+            panic!("expected one hello for the cookie");
+        };
+        driver.advance_clock(10);
+        let status = EntryStatus { ticket: build_ticket(cookie_byte, 0), ..Default::default() };
+        driver.receive_reply(&DatagramReply::Hello { tag, status });
+        let is_due = driver.find_due_time(id, Carrier::Datagram).unwrap() <= driver.now();
+        assert_eq!(is_due, expected_is_due, "cookie_byte is {cookie_byte}");
+    }
+}
