@@ -211,7 +211,7 @@ impl<'a> Planner<'a> {
         let extensions = self.extract_extensions(&mut ranking);
         let first_tip = *ranking.first().ok_or_else(|| Halt::Refuse(explain_lack_of_tips(evidence)))?;
         for (rank, &tip) in ranking.iter().enumerate() {
-            if rank > 0 && (!evidence.has_ready_peer(tip) || self.is_budget_reserved(&ranking[..rank])) {
+            if rank > 0 && (!evidence.has_ready_peer(tip) || self.is_budget_reserved(&ranking[..rank], tip)) {
                 continue;
             }
             // A heavier tip of another branch must beat the extensions too. Their base suffices for its screen.

@@ -47,8 +47,9 @@ impl Planner<'_> {
     }
 
     /// Returns whether the rest of the header budget is kept for one of the `heavier` tips, which is slow but has answered more
-    /// samples than most forgers do. The lighter tips are then examined only as its rivals.
-    pub(super) fn is_budget_reserved(&self, heavier: &[TipIndex]) -> bool {
+    /// samples than most forgers do. `lighter` is then examined only as its rival, unless most peers claim it: a refusal
+    /// names the peers that have held that tip up.
+    pub(super) fn is_budget_reserved(&self, heavier: &[TipIndex], lighter: TipIndex) -> bool {
         let is_probable_winner = |index: &TipIndex| {
             let tip = self.evidence.get_tip(*index);
             self.get_service(*index) == Service::Slow
@@ -58,6 +59,7 @@ impl Planner<'_> {
             self.ranking.iter().map(|tip| self.evidence.get_tip(*tip).unanswered_points().len());
         heavier.iter().any(is_probable_winner)
             && self.evidence.count_headers() + open_counts.sum::<usize>() > HEADER_BUDGET / 5
+            && self.find_common_tip() != Some(lighter)
     }
 
     /// Returns whether a speculative `tip` may download a proof of usual length, besides those that are requested.
