@@ -118,7 +118,8 @@ impl SyncState {
         self.evidence().peers().get(endpoint.peer).is_some_and(|peer| peer.wrong_reply.is_some())
     }
 
-    /// Returns whether fewer than half of the peers that have answered are on the chain of `tip`, as far as their claims show.
+    /// Returns whether fewer than half of the peers that have answered are on the chain of `tip`, as far as their claims show,
+    /// and no monitors attest it.
     pub(super) fn is_disputed(&self, tip: TipIndex) -> bool {
         let evidence = self.evidence();
         // The first test of each comparison avoids a scan of all claims.
@@ -138,6 +139,7 @@ impl SyncState {
         };
         2 * count_peers(&mut evidence.list_valid_claims().filter(is_near))
             < count_peers(&mut evidence.list_valid_claims())
+            && !evidence.is_attested_block(tip)
     }
 
     /// Returns whether a quarter of the machines that have answered are busy and have no disputed tip, and [`Self::may_be_loaded`].
