@@ -40,13 +40,19 @@ fn open_with_waits(network: &TestNetwork, options: ClientOptions) -> (Client, Ar
     (network.open_with_options(ClientOptions { on_progress, ..options }), waits)
 }
 
-/// Asserts that `call` sends nothing from the third to the last second of [`WAIT`]. Returns its traffic until then too.
+/// Asserts that `call` sends at most one hello from the third to the last second of [`WAIT`]. Returns its traffic until then too.
 async fn run_during_wait<T>(network: &TestNetwork, call: impl Future<Output = T>) -> (T, (usize, u64)) {
     tokio::join!(call, async {
         sleep(3 * SECOND).await;
         let traffic = count_traffic(network);
         sleep(WAIT - 4 * SECOND).await;
-        assert_eq!(count_traffic(network), traffic);
+        let later_datagrams = &network.list_datagrams()[traffic.0..];
+        assert!(
+            matches!(later_datagrams, [] | [superblock_wire::datagram::DatagramRequest::Hello { .. }]),
+            "{later_datagrams:?}"
+        );
+        // Without UDP, that hello needs a connection.
+        assert!(count_traffic(network).1 <= traffic.1 + u64::from(traffic.1 > 0));
         traffic
     })
 }
