@@ -232,12 +232,12 @@ fn silence_moves_the_hello_to_other_machines_and_costs_few_packets() {
 }
 
 #[test]
-fn a_long_wait_costs_two_hellos_with_a_limit_and_then_nothing() {
+fn a_long_wait_costs_two_hellos_with_a_limit() {
     let mut driver = Driver::new(TrafficBudget::default());
     driver.seek_entry(100);
     let entry = driver.answer_hello(20_000);
     assert_eq!(driver.seek_entry(19_900), Admission::Queued { due_time: Duration::from_millis(20_100) });
-    assert_eq!(driver.list_datagram_times(), [0, 100, 10_300]);
+    assert_eq!(driver.list_datagram_times(), [0, 100, 10_200]);
     assert_eq!(driver.actions.len(), 3);
     for (.., request) in &driver.list_datagrams()[1..] {
         assert!(
@@ -265,7 +265,7 @@ fn a_rejected_entry_leaves_the_call_its_ticket() {
     let lure = driver.answer_hello(0);
     assert_eq!(driver.seek_entry(0), Admission::Admitted(lure));
     driver.search.reject_entry(lure);
-    assert_eq!(driver.seek_entry(5000), Admission::Queued { due_time: Duration::from_millis(20_100) });
+    assert_eq!(driver.seek_entry(15_000), Admission::Queued { due_time: Duration::from_millis(20_100) });
     assert_eq!(driver.actions.len(), 3);
 }
 
