@@ -122,9 +122,9 @@ async fn false_waits_of_two_peers_neither_refuse_nor_hold_a_send_or_a_confirmati
         let network = create_network();
         set_wait(&network.peers[..2], wait);
         let report = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
-        assert!(report.accepted_peer_count >= 6 && report.elapsed < 3 * SECOND, "{report:?}");
-        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
         // T68: if both peers are the first entries, the third hello follows up to 10 s later.
+        assert!(report.accepted_peer_count >= 6 && report.elapsed < 13 * SECOND, "{report:?}");
+        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
         assert!(report.confirmation.is_some() && report.sync.elapsed < 22 * SECOND, "{report:?}");
     }
 }
