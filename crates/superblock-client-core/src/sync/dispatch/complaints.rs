@@ -21,6 +21,7 @@ pub(super) struct Complaints {
     monitors: Vec<Endpoint>,
     /// For each claim, the time from which it is forwarded if it holds up the sync.
     due_times: Vec<Duration>,
+    draw_time: Option<Duration>,
     sent_count: usize,
 }
 
@@ -39,20 +40,30 @@ fn is_blocking(state: &SyncState, plan: &Plan, claim: &ClaimRecord) -> bool {
             && (plan.queries.contains_key(&claim.tip) || state.get_service(claim.tip) > Service::Prompt))
 }
 
+/// Returns whether the peer of `claim` is an entry that has ignored the requests for claims on an idle network. It has then
+/// held up the sync since the draw, although its claim arrives only through the next entry.
+fn is_withheld(state: &SyncState, claim: &ClaimRecord) -> bool {
+    !state.may_be_loaded()
+        && state.list_machines(claim.peer).any(|endpoint| state.entries.is_rejected(endpoint))
+}
+
 impl Complaints {
     pub(super) fn new(list: &CandidateList) -> Self {
         let monitors = (list.peers.len()..).zip(&list.monitors).flat_map(|(peer, monitor)| {
             (0..monitor.replica_count).map(move |replica| Endpoint { peer, replica })
         });
-        Self { monitors: monitors.collect(), due_times: Vec::new(), sent_count: 0 }
+        Self { monitors: monitors.collect(), due_times: Vec::new(), draw_time: None, sent_count: 0 }
     }
 
     /// Forwards each claim that has held up the sync for a quarter of a window. A close race ends it sooner, so its
     /// claims are forwarded at once.
     pub(super) fn send_complaints(&mut self, state: &mut SyncState, scheduler: &mut Scheduler, plan: &Plan) {
         let now = state.clock().run_time();
+        let (draw_time, delay) =
+            (*self.draw_time.get_or_insert(now), state.evidence().policy().claim_timeout / 4);
+        let new_claims = state.evidence().claims().iter().skip(self.due_times.len());
         self.due_times
-            .resize(state.evidence().claims().len(), now + state.evidence().policy().claim_timeout / 4);
+            .extend(new_claims.map(|claim| delay + if is_withheld(state, claim) { draw_time } else { now }));
         for (index, due_time) in self.due_times.iter_mut().enumerate() {
             let claim = &state.evidence().claims()[index];
             let is_racing =
