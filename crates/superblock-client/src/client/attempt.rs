@@ -222,6 +222,13 @@ impl Attempt<'_> {
                     );
                     let search_outcome = queries.run_handler(&mut search).await?;
                     *search_results = search.finish(&search_outcome);
+                    // The wait of a follower's search must not postpone its polls.
+                    let is_deferred = call.known_sends.is_none()
+                        && call.search.payments.iter().any(|(id, _)| {
+                            let payment = search_results.get_payment(*id);
+                            payment.confirmation.is_none() && payment.answered_peer_count == 0
+                        });
+                    report.retry_after = search_outcome.retry_after.filter(|_| is_deferred);
                 }
                 client
                     .stage_update(|ledger| send_check.apply_search_results(ledger, verified, search_results));

@@ -99,7 +99,8 @@ pub struct SyncReport {
     /// The verified tip, or why the client cannot decide.
     pub result: Result<VerifiedTip, UndecidedReason>,
     /// After a refusal that a later call can overcome, the time to wait before that call. It is random, except after
-    /// [`UndecidedReason::Overloaded`]: this client is then admitted at that time.
+    /// [`UndecidedReason::Overloaded`]: this client is then admitted at that time. A confirmation also has it with a verified
+    /// tip, if busy peers have deferred its search beyond the timeout.
     pub retry_after: Option<Duration>,
     /// The stored sends that this call checked: those that were not stable, or that a reorg reached. It also has
     /// each stable one that this client has not returned, unless a result had shown it before the client opened.

@@ -147,6 +147,7 @@ async fn wait_of_a_search_times_no_peer_out_and_denies_nothing() {
         let network = create_network();
         let report = open_with_search_wait(&network, wait).confirm(id, TIMEOUT).await.unwrap();
         assert_eq!(report.get_status(), expected);
+        assert_eq!(report.sync.retry_after.map(|delay| delay > TIMEOUT), (wait > TIMEOUT).then_some(true));
         assert_near(report.sync.queued_duration, if wait < TIMEOUT { wait } else { Duration::ZERO });
         assert!(report.sync.elapsed < report.sync.queued_duration + 2 * SECOND, "{report:?}");
     }
