@@ -21,6 +21,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | entry | subject | superseded by |
 |---|---|---|
 | [admission](admission.md) | Admission: the entry decides who is served when | |
+| [admission-check](admission-check.md) | Checking the promises of admission on real processes | |
 | [backup](backup.md) | Backup and restore as commands | |
 | [baseline](baseline.md) | The baseline | |
 | [bindings](bindings.md) | Asynchronous calls and packages | |
