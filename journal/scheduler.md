@@ -52,7 +52,7 @@ Hostile entries say that they are idle, so their phones ask 8 overloaded peers d
 | Full attempts for all claims after 8 s without a sign of load | 25% instead of 46% verified with hostile sources | Only tokens. With half of the draw dead, a sync can refuse needlessly. |
 | A connect with every hedge after the third | 5.8 instead of 2.5 connects per sync in a burst | Every second hedge |
 | No connect before the eighth loss once a node is busy | One false mark kept a phone from peers without UDP | The fourth hedge or the sixth repeat |
-| Both further hellos at once, and pauses that only double | 2.7% verified at five times the capacity on real processes | The second follows within 10 s, and pauses triple. Two hostile entries then cost 9% of the syncs 7 s or more. |
+| Tripling pauses, and the second further hello within 10 s (90a88e9c) | One run at five times the capacity verified 100%, the next 87%. Release builds side by side then gave 2.4% with it and 1.2% without. Two hostile entries cost 9% of the syncs 7 s or more. | Reverted. In both collapses, phones sent nearly as many TCP packets as datagrams, so the connects that follow silence are the next suspect. |
 | The first hedge of a hello after 0.3 s | 7.9% verified at five times the capacity | 0.6 s. At 10% loss, a returning phone's p90 rises from 0.9 s to over 2 s. |
 | Refusing after one ticket and three silent hellos | 22% false refusals at 20% loss, with one hostile entry | Four tickets, or two and then silence |
 | The prefetch before the attestations | It delayed the marks on slow links. | It leaves with the draw. |
@@ -63,5 +63,5 @@ Hostile entries say that they are idle, so their phones ask 8 overloaded peers d
 
 - The hello adds a round trip for a phone that is up to date, for a dispute, and for a phone that remembers blocked UDP.
 - A dead first entry costs 0.6 s. Seven silent peers of eight cost 5.7 s instead of 4.6 s, because relays precede the full attempt.
-- The first sync on a network that newly blocks UDP takes about 7 s.
+- The first sync on a network that newly blocks UDP takes about 5 s.
 - With a proxy and monitors, the median rises from 11.6 to 20 s, because the hello, the attestations, the relay and the connects follow each other.

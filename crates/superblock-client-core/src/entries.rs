@@ -23,10 +23,8 @@ const FAST_SEARCH_COUNT: usize = 4;
 const SECOND_HELLO_COUNT: usize = 2;
 /// The tickets that show an overload. All four are from hostile entries in 0.3% of the calls.
 const REFUSAL_TICKET_COUNT: usize = 4;
-/// Silence may be an overload. The time for an answer grows by this much with the first hedge, and then triples.
+/// Silence may be an overload. The time for an answer grows by this much with the first hedge, and then doubles.
 const FIRST_BACKOFF: Duration = Duration::from_millis(300);
-/// The longest time between two further hellos. At the start of an overload, the first hellos alone can fill a link.
-const SECOND_HELLO_PAUSE: Duration = Duration::from_secs(10);
 /// A machine that has given this many waits is given up for any other that has answered.
 const WAIT_LIMIT: u32 = 4;
 /// The part of its timeout that a call needs after its admission, or a quarter if that is less.
@@ -267,9 +265,9 @@ impl EntrySearch {
         }
         // A new phone's list may be years old, and one live peer can replace it.
         let is_new = !profile.has_used_datagrams && !profile.defers_datagrams && table.status_count() == 0;
-        let compute_backoff = |hedge_count: u32| FIRST_BACKOFF * (3_u32.pow(hedge_count.min(4)) / 2).min(31);
+        let compute_backoff = |hedge_count: u32| FIRST_BACKOFF * ((1 << hedge_count.min(5)) - 1);
         let (count, service_time) = match (wait_limit, is_new) {
-            (Some(limit), _) => (1, limit.min(SECOND_HELLO_PAUSE) * u32::from(self.second_hello_count > 0)),
+            (Some(_), _) => (1, Duration::ZERO),
             (None, true) => {
                 ((ids.len() + 1).min(FAST_SEARCH_COUNT), compute_backoff(self.hedge_count.saturating_sub(1)))
             }

@@ -226,18 +226,18 @@ fn silence_moves_the_hello_to_other_machines_and_costs_few_packets() {
     assert_eq!(driver.seek_entry(45_000), Admission::Pending);
     let datagrams = driver.list_datagrams();
     let machines = std::collections::BTreeSet::from_iter(datagrams.iter().map(|(_, endpoint, _)| *endpoint));
-    assert_eq!(driver.list_datagram_times()[..7], [0, 600, 2100, 2100, 6300, 15_900, 25_500]);
+    assert_eq!(driver.list_datagram_times()[..8], [0, 600, 1800, 1800, 4200, 9000, 18_600, 28_200]);
     assert_eq!(machines.len(), datagrams.len());
     assert!(datagrams.len() <= 9 && driver.list_connect_times().len() <= 3, "{:?}", driver.actions);
 }
 
 #[test]
-fn a_long_wait_costs_two_hellos_with_a_limit() {
+fn a_long_wait_costs_two_hellos_with_a_limit_and_then_nothing() {
     let mut driver = Driver::new(TrafficBudget::default());
     driver.seek_entry(100);
     let entry = driver.answer_hello(20_000);
     assert_eq!(driver.seek_entry(19_900), Admission::Queued { due_time: Duration::from_millis(20_100) });
-    assert_eq!(driver.list_datagram_times(), [0, 100, 10_200]);
+    assert_eq!(driver.list_datagram_times(), [0, 100, 300]);
     assert_eq!(driver.actions.len(), 3);
     for (.., request) in &driver.list_datagrams()[1..] {
         assert!(
@@ -265,7 +265,7 @@ fn a_rejected_entry_leaves_the_call_its_ticket() {
     let lure = driver.answer_hello(0);
     assert_eq!(driver.seek_entry(0), Admission::Admitted(lure));
     driver.search.reject_entry(lure);
-    assert_eq!(driver.seek_entry(15_000), Admission::Queued { due_time: Duration::from_millis(20_100) });
+    assert_eq!(driver.seek_entry(5000), Admission::Queued { due_time: Duration::from_millis(20_100) });
     assert_eq!(driver.actions.len(), 3);
 }
 

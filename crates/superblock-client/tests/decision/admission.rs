@@ -80,16 +80,15 @@ fn an_admitted_sync_needs_only_its_entry() {
 }
 
 #[test]
-fn a_queued_sync_sends_one_hello_until_its_ticket_is_due() {
+fn a_queued_sync_sends_nothing_until_its_ticket_is_due() {
     for record in run_syncs(vec![build_queueing_peer(30); LIST_LENGTH], 10, |_| {}) {
         assert_adopts_honest_tip(&record);
         assert_ends_within(&record, 30_500);
         let datagrams = list_datagrams(&record);
-        let is_queued = |time| (to_duration(600)..to_duration(30_000)).contains(time);
-        assert_eq!(datagrams.iter().filter(|(time, _)| is_queued(time)).count(), 1);
+        assert!(!datagrams.iter().any(|(time, _)| (to_duration(600)..to_duration(30_000)).contains(time)));
         assert_eq!((datagrams.len(), count_connects(&record)), (5, 0));
         assert!(record.outcome.queued_duration.abs_diff(to_duration(30_000)) < to_duration(100));
-        assert!(record.timeout_count <= 120, "timeout_count is {}", record.timeout_count);
+        assert!(record.timeout_count <= 16, "timeout_count is {}", record.timeout_count);
     }
 }
 
@@ -136,9 +135,8 @@ fn a_ticket_that_follows_the_admission_times_no_peer_out() {
     }
 }
 
-/// Of 600 syncs, 46 meet two hostile entries first, and 10 meet three.
+/// Three random entries are all hostile in 10 of 600 syncs.
 #[test]
-#[should_panic(expected = "T68: ")]
 fn hostile_entries_that_refuse_or_delay_cost_little() {
     type GetWait = fn(Duration, AdmissionStage) -> Duration;
     let strategies: [GetWait; 4] = [
@@ -147,7 +145,6 @@ fn hostile_entries_that_refuse_or_delay_cost_little() {
         |_, _| to_duration(300),
         |_, stage| if stage == AdmissionStage::Hello { Duration::ZERO } else { Duration::from_secs(900) },
     ];
-    let mut late_counts = Vec::new();
     for (index, get_wait) in strategies.into_iter().enumerate() {
         let peers =
             mix_peers(&SimulatedPeer::from_queue(&HONEST, get_wait), &SimulatedPeer::from_prover(&HONEST));
@@ -156,13 +153,8 @@ fn hostile_entries_that_refuse_or_delay_cost_little() {
         let is_late =
             |record: &&SyncRecord| record.outcome.result.is_err() || record.elapsed > to_duration(2500);
         let late_times = Vec::from_iter(records.iter().filter(is_late).map(|record| record.elapsed));
-        assert!(late_times.len() <= 66, "strategy {index}: {late_times:?}");
-        late_counts.push(late_times.len());
+        assert!(late_times.len() <= 18, "strategy {index}: {late_times:?}");
     }
-    assert!(
-        late_counts.iter().all(|count| *count <= 18),
-        "T68: hostile entries delay many syncs: {late_counts:?}"
-    );
 }
 
 /// Returns entries that admit every sync, and then omit its claims, ignore it, or withhold its data.
@@ -216,13 +208,12 @@ fn a_staller_behind_tickets_is_named_and_complained_about() {
 }
 
 #[test]
-#[should_panic(expected = "L9: an honest peer is named for its ticket")]
 fn a_peer_with_the_attested_tip_is_not_named_for_its_ticket() {
     let peers = oppose_peer(build_queueing_peer(60), 7);
     for record in run_syncs(peers, 10, |setup| *setup = setup.clone().with_monitors(&HONEST)) {
         assert!(record.outcome.is_attested);
         let is_named = matches!(record.outcome.result, Err(UndecidedReason::SilentHigherClaim { .. }));
-        assert!(!is_named, "L9: an honest peer is named for its ticket");
+        assert!(!is_named, "an honest peer is named for its ticket");
         assert_refuses(&record, "overloaded");
     }
 }
@@ -268,7 +259,7 @@ fn a_suspension_during_the_wait_ends_the_sync_without_a_packet() {
     let suspend = |setup: &mut SyncSetup| setup.suspensions = vec![to_duration(2000)..to_duration(25_000)];
     for record in run_syncs(vec![build_queueing_peer(20); LIST_LENGTH], 4, suspend) {
         assert_refuses(&record, "suspended");
-        assert_eq!(list_datagrams(&record).len(), 2);
+        assert_eq!(list_datagrams(&record).len(), 3);
     }
 }
 

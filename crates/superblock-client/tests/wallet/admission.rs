@@ -40,19 +40,13 @@ fn open_with_waits(network: &TestNetwork, options: ClientOptions) -> (Client, Ar
     (network.open_with_options(ClientOptions { on_progress, ..options }), waits)
 }
 
-/// Asserts that `call` sends at most one hello from the third to the last second of [`WAIT`]. Returns its traffic until then too.
+/// Asserts that `call` sends nothing from the third to the last second of [`WAIT`]. Returns its traffic until then too.
 async fn run_during_wait<T>(network: &TestNetwork, call: impl Future<Output = T>) -> (T, (usize, u64)) {
     tokio::join!(call, async {
         sleep(3 * SECOND).await;
         let traffic = count_traffic(network);
         sleep(WAIT - 4 * SECOND).await;
-        let later_datagrams = &network.list_datagrams()[traffic.0..];
-        assert!(
-            matches!(later_datagrams, [] | [superblock_wire::datagram::DatagramRequest::Hello { .. }]),
-            "{later_datagrams:?}"
-        );
-        // Without UDP, that hello needs a connection.
-        assert!(count_traffic(network).1 <= traffic.1 + u64::from(traffic.1 > 0));
+        assert_eq!(count_traffic(network), traffic);
         traffic
     })
 }
@@ -122,10 +116,9 @@ async fn false_waits_of_two_peers_neither_refuse_nor_hold_a_send_or_a_confirmati
         let network = create_network();
         set_wait(&network.peers[..2], wait);
         let report = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
-        // T68: if both peers are the first entries, the third hello follows up to 10 s later.
-        assert!(report.accepted_peer_count >= 6 && report.elapsed < 13 * SECOND, "{report:?}");
+        assert!(report.accepted_peer_count >= 6 && report.elapsed < 3 * SECOND, "{report:?}");
         let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
-        assert!(report.confirmation.is_some() && report.sync.elapsed < 22 * SECOND, "{report:?}");
+        assert!(report.confirmation.is_some() && report.sync.elapsed < 12 * SECOND, "{report:?}");
     }
 }
 

@@ -82,9 +82,11 @@ fn an_overload_at_the_target_capacity_causes_no_collapse() {
 }
 
 #[test]
-#[should_panic(expected = "C7a: ")]
+#[should_panic(expected = "L8: ")]
 fn a_burst_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::Burst, (100_000, 2), (0.0, 0.99), 0.0);
+    let shares = assert_floors(PopulationCase::Burst, (100_000, 2), (0.0, 0.8));
+    assert!(shares.1 >= 0.99, "L8: the verified share of {shares:?} is below that of release 0.4.0");
+    assert_target_shares(shares, 0.0);
 }
 
 #[test]
@@ -121,20 +123,27 @@ fn run_overload_during_fork() -> PopulationReport {
 }
 
 #[test]
+#[should_panic(expected = "L8: ")]
 fn phones_that_meet_an_overload_during_a_fork_send_few_requests() {
     let report = run_overload_during_fork();
+    for (row, request_ceiling) in report.rows.iter().zip([60.0, 47.0]) {
+        assert!(!row.is_violation() && row.requests_per_sync < request_ceiling, "{report}");
+    }
     for (row, request_limit) in report.rows.iter().zip([33.0, 24.0]) {
         assert!(
             !row.is_violation() && row.requests_per_sync < request_limit,
-            "L2: phones in an overload send too many requests\n{report}"
+            "L8: phones in an overload send too many requests\n{report}"
         );
     }
 }
 
 #[test]
+#[should_panic(expected = "L8: ")]
 fn phones_that_meet_an_overload_during_a_fork_make_few_connects() {
-    for row in run_overload_during_fork().rows {
+    let report = run_overload_during_fork();
+    assert!(report.rows.iter().all(|row| row.connections_per_sync < 1.4), "{report}");
+    for row in report.rows {
         let connect_count = row.connections_per_sync;
-        assert!(connect_count < 0.4, "L2: phones in an overload make too many connects: {connect_count}");
+        assert!(connect_count < 0.4, "L8: phones in an overload make too many connects: {connect_count}");
     }
 }

@@ -72,7 +72,7 @@ fn marks_arrive_while_udp_is_blocked() {
 #[test]
 #[should_panic(expected = "T67: ")]
 fn attestations_over_noise_show_that_udp_is_no_longer_passed() {
-    let longest_time = assert_marks_arrive(100, 27_000, |setup| {
+    let longest_time = assert_marks_arrive(100, 20_000, |setup| {
         (setup.blocks_udp, setup.options.has_used_datagrams) = (true, true)
     });
     assert_meets_released_limit(longest_time, 4000);
@@ -92,7 +92,7 @@ fn marks_arrive_if_only_the_first_datagram_passes() {
 #[should_panic(expected = "T67: ")]
 fn marks_arrive_while_the_link_resets_half_of_all_connections() {
     let longest_time =
-        assert_marks_arrive(100, 27_000, |setup| (setup.blocks_udp, setup.reset_probability) = (true, 0.5));
+        assert_marks_arrive(100, 20_000, |setup| (setup.blocks_udp, setup.reset_probability) = (true, 0.5));
     assert_meets_released_limit(longest_time, 10_000);
 }
 
