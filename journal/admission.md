@@ -107,3 +107,24 @@ More needs a smaller update.
 
 A waiting phone costs 2.25 packets, and one more for each further hello. At 1,200/s that is 60 to 95% of the tunnel, so the goodput is low until the arrivals end. At 2,400/s the first hellos and their replies
 alone need all of it: 18% verified, and the network collapsed. On such a link, no node can meet a goodput of 90% at ten times the capacity.
+
+## Beside 0.4.0, on idle cores
+
+`scripts/measure-overload --quick`, 36e062b2 and dc4c4ff7 alternately, three runs each, on 32 AMD EPYC cores with ten instances at once. Loads are multiples of 240 a second, with a timeout of 60 s.
+dc4c4ff7 has the slower hellos that [scheduler](scheduler.md) later reverted. No run had a violation.
+
+| case | 0.4.0 | dc4c4ff7 |
+|---|---|---|
+| capacity | 221, 221, 203 | 309, 336, 398 |
+| with Zipf peers | 203, 240, 203 | 365, 309, 336 |
+| with the fork | 113, 113, 113 | 95, 113, 103 |
+| 2x, verified % | 72, 89, 97 | 100, 100, 100 |
+| 3x | 8, 17, 12 | 100, 100, 100 |
+| 3x with monitors | | 100, 100, 100 |
+| 5x | 2.6, 0.8, 1.2 | **3.6, 100, 5.3** |
+| 10x | 1.2, 0.03, 0.06 | **0.01, 0.09, 0.23**, and no node reported ready afterwards |
+| 2x with the fork | 51, 14, 17 | **1.6, 2.2, 2.2** |
+| faults at 0.7x | 22, 21, 21; no recovery | **28, 31, 27; no recovery** |
+
+In the collapses at 5x, the tunnel took 93% of the core and the nodes 5%, so the gate hardly ran. What phones send before any answer decides these cases: their hellos, and about as many TCP packets.
+Under the fork, idle fork nodes admit everyone, and their phones then ask the honest peers directly.

@@ -67,7 +67,7 @@ impl Worker {
 pub(super) struct Connector {
     executable: PathBuf,
     /// Half of the descriptor limit of a process.
-    connection_limit: usize,
+    pub(super) connection_limit: usize,
     workers: Mutex<Vec<Worker>>,
     failure_report: Once,
 }

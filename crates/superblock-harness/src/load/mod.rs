@@ -55,6 +55,8 @@ use self::{
     threads::ClientThread,
 };
 
+/// A client thread needs about 5 descriptors, and must leave most of them to connections.
+const DESCRIPTORS_PER_THREAD: usize = 24;
 const MAXIMUM_RUNNING_CLIENTS: usize = 500_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -98,7 +100,10 @@ impl Load {
         superblock_wire::enable_signature_cache();
         let mut random = Pcg64Mcg::seed_from_u64(options.seed);
         let contexts = build_group_contexts(options, unreachable_keys, recorder, &mut random)?;
-        let threads = (0..thread::available_parallelism()?.get()).map(|_| ClientThread::start());
+        let descriptor_limit = contexts.first().map_or(0, |context| context.load.connector.connection_limit);
+        let thread_count =
+            thread::available_parallelism()?.get().min(descriptor_limit / DESCRIPTORS_PER_THREAD);
+        let threads = (0..thread_count.max(1)).map(|_| ClientThread::start());
         let threads =
             threads.collect::<Result<Vec<_>, _>>().context("cannot start a thread with a UDP socket")?;
         let runtimes = threads.iter().map(|thread| thread.runtime.clone()).collect();

@@ -1,4 +1,4 @@
-//! The threads on which clients run, one for each core.
+//! The threads on which clients run, one for each core if the descriptor limit allows that.
 //!
 //! A client stays on one thread, which also reads its socket. So no datagram wakes another thread, and little memory
 //! is freed on another one. `journal/wallet-cpu.md` compares this with a work-stealing runtime.
