@@ -5,17 +5,16 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rand::{Rng, seq::SliceRandom};
+use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 
 use crate::{
+    entry_order::EntryOrder,
     requests::{PlainRequest, Protocol, RequestTable},
     scheduler::{BUSY_DELAY, Need, Priority, Requester, SHORT_WAIT, Scheduler},
     sync::CandidateList,
 };
 
-/// The listed entries that are asked before the peers, which thus follow soon even if every listed entry is hostile.
-const LISTED_ENTRY_LIMIT: usize = 3;
 /// The most hellos in one hedge of a new phone.
 const FAST_SEARCH_COUNT: usize = 4;
 /// The further hellos after a long wait. With 7 hostile entries of 24, all three are hostile in 1.7% of the calls. At five
@@ -52,11 +51,7 @@ pub(crate) enum Admission {
 
 #[derive(Debug)]
 pub(crate) struct EntrySearch {
-    /// The index and the replica count of each node, in random order with the remembered ones last. A hostile node can always be the fastest, so speed never counts.
-    nodes: Vec<(usize, usize)>,
-    /// Counts the choices from a random start. It selects the replica too, so consecutive connects try both address families.
-    position: usize,
-    replica_offset: usize,
+    pub(crate) order: EntryOrder,
     uses_datagrams: bool,
     hello_ids: Vec<RequestId>,
     /// The further hellos for the present tickets, and the due time of the earliest of those.
@@ -70,21 +65,8 @@ pub(crate) struct EntrySearch {
 
 impl EntrySearch {
     pub(crate) fn new(list: &CandidateList, uses_datagrams: bool, generator: &mut impl Rng) -> Self {
-        let first_entry = list.peers.len() + list.monitors.len();
-        let groups = [(first_entry, &list.entries, LISTED_ENTRY_LIMIT), (0, &list.peers, usize::MAX)];
-        let nodes = groups.into_iter().flat_map(|(first_index, candidates, limit)| {
-            let mut nodes =
-                Vec::from_iter((first_index..).zip(candidates.iter().map(|node| node.replica_count.max(1))));
-            if first_index > 0 || !list.is_shuffled {
-                nodes.shuffle(generator);
-            }
-            nodes.sort_by_key(|(index, _)| candidates[index - first_index].is_remembered);
-            nodes.into_iter().take(limit)
-        });
         Self {
-            nodes: nodes.collect(),
-            position: 0,
-            replica_offset: generator.random::<u16>().into(),
+            order: EntryOrder::new(list, generator),
             uses_datagrams,
             hello_ids: Vec::new(),
             second_hello_count: 0,
@@ -92,26 +74,6 @@ impl EntrySearch {
             hedge_count: 0,
             status_count: 0,
             rejected_machines: BTreeSet::new(),
-        }
-    }
-
-    /// Asks the nodes with the indexes in `order` first. The caller has drawn those.
-    pub(crate) fn with_order(mut self, order: &[usize]) -> Self {
-        self.nodes
-            .sort_by_key(|(node, _)| order.iter().position(|other| other == node).unwrap_or(usize::MAX));
-        self
-    }
-
-    /// Records that the name of `peer` has resolved to `replica_count` machines. If it is the last choice, the next one is another
-    /// of them, because the first address of every name may be of a family that this network drops.
-    pub(crate) fn add_replicas(&mut self, peer: usize, replica_count: usize) {
-        let Some(index) = self.nodes.iter().position(|(node, count)| *node == peer && *count < replica_count)
-        else {
-            return;
-        };
-        self.nodes[index].1 = replica_count;
-        if self.position.checked_sub(1).is_some_and(|last| last % self.nodes.len() == index) {
-            self.position += self.nodes.len() - 1;
         }
     }
 
@@ -155,27 +117,15 @@ impl EntrySearch {
         count: usize,
         is_eligible: impl Fn(Endpoint) -> bool,
     ) -> Vec<Endpoint> {
-        let machines = (self.position..).take(self.nodes.len()).filter_map(|position| {
-            let (peer, replica_count) = self.nodes[position % self.nodes.len()];
-            let offsets = (self.replica_offset + position..).take(replica_count);
-            let mut machines = offsets.map(|offset| Endpoint { peer, replica: offset % replica_count });
-            machines.find(|endpoint| !self.is_rejected(*endpoint) && is_eligible(*endpoint))
-        });
-        machines.take(count).collect()
-    }
-
-    /// Makes the next candidates follow `endpoint`.
-    pub(crate) fn record_choice(&mut self, endpoint: Endpoint) {
-        let mut positions = (self.position..).take(self.nodes.len());
-        let position = positions.find(|position| self.nodes[position % self.nodes.len()].0 == endpoint.peer);
-        self.position = position.map_or(self.position, |position| position + 1);
+        self.order.list_candidates(count, |endpoint| !self.is_rejected(endpoint) && is_eligible(endpoint))
     }
 
     /// Returns whether no machine has answered, and requests have failed as if the device had no network.
     pub(crate) fn is_offline(&self, table: &RequestTable) -> bool {
         let entries = table.entries().values();
         table.list_answering_machines().next().is_none()
-            && entries.filter(|entry| entry.is_unreachable).count() >= UNREACHABLE_LIMIT.min(self.nodes.len())
+            && entries.filter(|entry| entry.is_unreachable).count()
+                >= UNREACHABLE_LIMIT.min(self.order.count_nodes())
     }
 
     /// Sends the hellos that are due, unless the call has an entry. `deadline` is the driver's time at which the call ends.
@@ -289,12 +239,12 @@ impl EntrySearch {
         let priority = match wait_limit {
             // The silence after such a hello is an answer, and no loss.
             Some(_) => Priority::Once,
-            None if self.position == 0 => Priority::Normal,
+            None if !self.order.has_choice() => Priority::Normal,
             None => Priority::Fallback,
         };
         let need = Need { candidates: &candidates, service_time, ..Need::new(&ids, priority) };
         scheduler.serve_need(requester, need, |requester, endpoint| {
-            self.record_choice(endpoint);
+            self.order.record_choice(endpoint);
             self.second_hello_count += usize::from(wait_limit.is_some());
             let (table, protocol) = requester.split_mut();
             let hello = PlainRequest::Hello { wait_limit };
@@ -309,7 +259,7 @@ impl EntrySearch {
         if let Some(id) = self.hello_ids.get(ids.len()).filter(|_| wait_limit.is_none()) {
             self.hedge_count += 1;
             let has_connection = requester.split_mut().0.entries()[id].has_connection();
-            self.replica_offset += (candidates.len() + usize::from(has_connection)) % 2;
+            self.order.skip_replicas((candidates.len() + usize::from(has_connection)) % 2);
         }
         !candidates.is_empty()
     }

@@ -5,6 +5,7 @@
 
 pub mod call;
 mod entries;
+mod entry_order;
 mod json;
 pub mod peers;
 pub mod query;

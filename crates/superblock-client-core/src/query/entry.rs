@@ -26,7 +26,8 @@ impl EntryStep {
     /// The handler contacts the peers in the same `order`, so that it can use the entry's connection.
     pub(super) fn new(exchanges: &mut Exchanges, order: Vec<usize>) -> Self {
         let list = exchanges.setup.candidates.clone().into();
-        let search = EntrySearch::new(&list, true, &mut exchanges.generator).with_order(&order);
+        let mut search = EntrySearch::new(&list, true, &mut exchanges.generator);
+        search.order.prefer_nodes(&order);
         Self { search, order, has_presented_ticket: false }
     }
 

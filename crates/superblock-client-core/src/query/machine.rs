@@ -186,7 +186,7 @@ impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
         self.add_evidence(&input);
         if let (Some(step), Input::ReplicaCount { peer, count }) = (&mut self.entry_step, &input) {
-            step.search.add_replicas(*peer, *count);
+            step.search.order.add_replicas(*peer, *count);
         }
         let wait_end = self.due_time.unwrap_or_default().min(now);
         self.queued_duration += wait_end.saturating_sub(self.exchanges.get_clock().elapsed());

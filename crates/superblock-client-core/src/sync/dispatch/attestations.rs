@@ -184,7 +184,7 @@ impl AttestationFetch {
     }
 
     fn open_request(&mut self, state: &mut SyncState, endpoint: Endpoint) -> RequestId {
-        state.entries.record_choice(endpoint);
+        state.entries.order.record_choice(endpoint);
         self.asked_machines.insert(endpoint);
         let request = state.verifier.create_attestation_request();
         let (nonce, part) = (request.nonce, Some((Default::default(), Part::Attest(request.clone()))));

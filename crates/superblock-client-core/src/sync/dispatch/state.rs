@@ -258,7 +258,7 @@ impl SyncState {
             self.verifier.timeouts_mut().clock_mut().mark_read_unrequested();
         }
         if let Input::ReplicaCount { peer, count } = input {
-            self.entries.add_replicas(peer, count);
+            self.entries.order.add_replicas(peer, count);
         }
         if input.get_peer().is_some_and(|peer| peer >= self.evidence().peers().len()) {
             return true;
