@@ -27,7 +27,7 @@ pub struct SyncOptions {
     /// The number of peers to draw.
     pub peer_count: usize,
     /// The machines that are asked directly at first, the entry included; the other claims are relayed. 1 costs the nodes about
-    /// half as much, and a sync a relay's delay. A busy entry has that effect too. See `journal/relayed-claims.md`.
+    /// half as much, and a sync a relay's delay. A busy entry, or a list with entries, has that effect too. See `journal/relayed-claims.md`.
     pub direct_peer_count: usize,
     /// The answers that make a quorum. By default, more than half of the asked peers.
     pub minimum_peers: Option<usize>,

@@ -80,6 +80,30 @@ fn an_admitted_sync_needs_only_its_entry() {
 }
 
 #[test]
+fn with_listed_entries_only_an_omitted_peer_is_asked_directly() {
+    let add_entries = |setup: &mut SyncSetup| setup.entries = list_peers(&HONEST, 2);
+    let add_roles = |setup: &mut SyncSetup| {
+        *setup = setup.clone().with_monitors(&HONEST);
+        add_entries(setup);
+    };
+    let use_streams = |setup: &mut SyncSetup| {
+        setup.options.transport = Transport::Streams;
+        add_entries(setup);
+    };
+    for configure in [&add_entries as &dyn Fn(&mut SyncSetup), &add_roles, &use_streams] {
+        for record in run_syncs(list_peers(&HONEST, LIST_LENGTH), 10, configure) {
+            assert_adopts_honest_tip(&record);
+            let peers = &record.peers[..LIST_LENGTH];
+            assert!(peers.iter().all(|peer| peer.datagrams.is_empty() && peer.connection_count == 0));
+        }
+    }
+    for record in run_syncs([list_silent_peers(1), list_peers(&HONEST, 7)].concat(), 10, add_entries) {
+        assert_adopts_honest_tip(&record);
+        assert!(record.peers[0].datagrams.len() >= 3 && record.peers[0].connection_count > 0);
+    }
+}
+
+#[test]
 fn a_queued_sync_sends_nothing_until_its_ticket_is_due() {
     for record in run_syncs(vec![build_queueing_peer(30); LIST_LENGTH], 10, |_| {}) {
         assert_adopts_honest_tip(&record);

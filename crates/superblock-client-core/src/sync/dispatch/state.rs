@@ -102,7 +102,7 @@ impl Requester for SyncState {
 impl SyncState {
     pub(in crate::sync) fn new(
         verifier: Verifier,
-        options: SyncOptions,
+        mut options: SyncOptions,
         list: &CandidateList,
         unix_time: u64,
         mut generator: StdRng,
@@ -110,6 +110,10 @@ impl SyncState {
     ) -> Self {
         let nodes = list.peers.iter().chain(&list.monitors).chain(&list.entries);
         let uses_datagrams = options.transport == Transport::Datagrams || options.defers_datagrams;
+        // Listed entries exist so that the peers' load does not grow with the phones.
+        if !list.entries.is_empty() {
+            options.direct_peer_count = 1;
+        }
         Self {
             options,
             verifier,
