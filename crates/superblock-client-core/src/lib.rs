@@ -1,5 +1,5 @@
 //! The light client's state machines. They have no runtime, socket, file or clock: a driver passes them the time, a
-//! random seed and each [`Input`], and performs each [`Action`].
+//! random seed and each [`Input`], and performs each [`Action`]. The calls of a [`wallet`] combine them, on a driver's [`wallet::Platform`].
 //!
 //! Wallets use `superblock-client`. This crate's API can change in any release.
 
@@ -13,5 +13,6 @@ mod requests;
 mod scheduler;
 pub mod state;
 pub mod sync;
+pub mod wallet;
 
 pub use requests::{Action, Allowance, ConnectionId, Input, StateMachine, Tickets, Traffic, TrafficBudget};

@@ -8,29 +8,13 @@ use std::{
 };
 
 use futures_util::future::BoxFuture;
-use rand::{
-    SeedableRng, TryRngCore,
-    rngs::{OsRng, StdRng},
-};
 use superblock_client_core::sync::Transport;
+pub(crate) use superblock_client_core::wallet::{create_generator, draw_seed};
 use superblock_net::dial::{Resolver, get_absolute_resolver};
 use superblock_wire::PeerAddress;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::datagram_socket::{DatagramSocket, UdpSockets};
-
-/// Asks the operating system each time. A generator that the process keeps would give the children of
-/// a fork the same nonces and audit samples.
-pub(crate) fn draw_seed() -> [u8; 32] {
-    let mut seed = [0; 32];
-    OsRng.try_fill_bytes(&mut seed).expect("the operating system provides random bytes");
-    seed
-}
-
-/// Returns a generator for one use.
-pub(crate) fn create_generator() -> StdRng {
-    StdRng::from_seed(draw_seed())
-}
 
 /// A byte stream to a peer.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}

@@ -17,36 +17,33 @@
 //! A wallet needs only [`Client`] and the types on this page. The hidden modules serve the project's own
 //! tools, and can change in any release.
 
+mod blocking_write;
 mod client;
 mod datagram_socket;
 mod environment;
-mod error;
+mod file_storage;
 #[doc(hidden)]
 pub mod io;
-mod process_local;
-mod report;
-mod state;
+mod platform;
 
-pub use client::{
-    Client, ClientOptions, Follower, ProgressListener, SendOptions, Watchlist, compute_transaction_id,
-};
+#[doc(hidden)]
+pub use client::import_chain;
+pub use client::{Client, ClientOptions, Follower};
 pub use datagram_socket::DatagramSocket;
 pub use environment::{Clock, DatagramSocketFactory, Dialer, Environment, RouteLookup, Stream, SystemClock};
-pub use error::ClientError;
-pub use io::{NetworkFailure, dial_tcp};
-#[doc(hidden)]
-pub use process_local::ProcessLocal;
-pub use report::{
-    BlockCheck, BlocksReport, Carrier, FollowUpdate, PaymentReport, PaymentsReport, PeerSummary, Phase,
-    Progress, Refusal, SendReport, StoredTip, SyncReport, VerifiedTip,
-};
-#[doc(hidden)]
-pub use state::import_chain;
+pub use io::dial_tcp;
 pub use superblock_chain::{BlockReference, Hash};
+#[doc(hidden)]
+pub use superblock_client_core::wallet::ProcessLocal;
 pub use superblock_client_core::{
     query::{BlockStatus, Confirmation, Payment, PaymentEvent, PaymentEventKind, PaymentStatus},
     state::{BlockId, Reorg, SendStatus, SentPayment},
     sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason},
+    wallet::{
+        BlockCheck, BlocksReport, Carrier, ClientError, FollowUpdate, NetworkFailure, PaymentReport,
+        PaymentsReport, PeerSummary, Phase, Progress, ProgressListener, Refusal, SendOptions, SendReport,
+        StoredTip, SyncReport, VerifiedTip, Wallet, Watchlist, compute_transaction_id,
+    },
 };
 pub use superblock_net::{StoredFile, dial::Resolver};
 pub use superblock_wire::{NetworkFile, PeerAddress, PeerListError, PublicKey, SendRefusal};

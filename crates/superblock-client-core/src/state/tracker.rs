@@ -11,7 +11,7 @@ use super::{
 ///
 /// To read, the driver loads the bytes and calls [`Self::handle_load`]. To write, it reads, calls
 /// [`Self::prepare_write`], and stores the result only if the storage still has the loaded bytes. It then calls
-/// [`Self::finish_write`], or else starts again. No other call may come between these two.
+/// [`Self::finish_write`], or else starts again. Between these two, it may stage updates, but must load no other bytes.
 #[derive(Clone, Debug)]
 pub struct StateTracker {
     consensus: Consensus,
@@ -34,6 +34,8 @@ pub struct Snapshot {
     ledger: SendLedger,
     /// Whether `ledger` has sends or withdrawals that `bytes` have lost.
     needs_save: bool,
+    /// Until its write has finished, the ledger with the changes that had been staged at its start.
+    staged_ledger: Option<SendLedger>,
 }
 
 #[derive(Clone, Debug)]
@@ -79,7 +81,8 @@ impl StateTracker {
         if needs_save {
             ledger.state_recovery = Some(self.describe_loss(None));
         }
-        self.snapshot = Some(Snapshot { bytes: bytes.to_vec(), state, ledger, needs_save });
+        self.snapshot =
+            Some(Snapshot { bytes: bytes.to_vec(), state, ledger, needs_save, staged_ledger: None });
         Ok(())
     }
 
@@ -127,17 +130,20 @@ impl StateTracker {
     /// Returns the last valid contents with the unsaved changes and `update`, and the result of `update`.
     pub fn prepare_write<R>(&self, update: impl FnOnce(&mut State, &mut SendLedger) -> R) -> (Snapshot, R) {
         let mut ledger = self.build_ledger();
+        let staged_ledger = Some(ledger.clone());
         let mut state = State { chain: ledger.chain.clone(), ..self.get_state() };
         let result = update(&mut state, &mut ledger);
         if let Some(chain) = &state.chain {
             ledger.replace_chain(chain, None);
         }
         let bytes = encode_state(&state, &ledger, &self.consensus);
-        (Snapshot { bytes, state, ledger, needs_save: false }, result)
+        (Snapshot { bytes, state, ledger, needs_save: false, staged_ledger }, result)
     }
 
     /// Records that the storage has the bytes of `snapshot`.
-    pub fn finish_write(&mut self, snapshot: Snapshot) {
-        (self.snapshot, self.loss, self.unsaved) = (Some(snapshot), None, LedgerChanges::default());
+    pub fn finish_write(&mut self, mut snapshot: Snapshot) {
+        let (mut unsaved, current) = (LedgerChanges::default(), self.build_ledger());
+        unsaved.add_update(snapshot.staged_ledger.take().unwrap_or_default(), |ledger| *ledger = current);
+        (self.snapshot, self.loss, self.unsaved) = (Some(snapshot), None, unsaved);
     }
 }

@@ -7,6 +7,7 @@ use superblock_net::transport::{ByteCounter, TransportError};
 use tokio::{sync::watch, time::sleep};
 
 use super::{Session, classify_error};
+use crate::NetworkFailure;
 
 /// A shorter silence can be a slow link.
 const MINIMUM_SILENCE: Duration = Duration::from_secs(2);
@@ -14,30 +15,6 @@ const MINIMUM_SILENCE: Duration = Duration::from_secs(2);
 const EARLY_DIAGNOSIS_DELAY: Duration = Duration::from_secs(5);
 /// Foreign replies from so many peers, or from most of a shorter list, confirm a portal. Fewer may be hostile.
 const PORTAL_PEER_COUNT: usize = 12;
-
-/// The likely cause of a call in which no peer answered. It is a hint for the user: nothing proves it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[non_exhaustive]
-#[expect(missing_docs, reason = "each message documents its variant")]
-pub enum NetworkFailure {
-    #[error("no host could be reached: the device seems to be offline")]
-    NoNetwork,
-    #[error("another host answered in place of the peers: the network may need a sign-in")]
-    CaptivePortal,
-    #[error("the proxy is not running or opens no connection")]
-    ProxyUnreachable,
-}
-
-impl NetworkFailure {
-    /// Returns the stable, machine-readable name.
-    pub fn get_code(&self) -> &'static str {
-        match self {
-            Self::NoNetwork => "no_network",
-            Self::CaptivePortal => "captive_portal",
-            Self::ProxyUnreachable => "proxy_unreachable",
-        }
-    }
-}
 
 /// What the connections to one peer have shown.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,7 +74,7 @@ impl ContactLog {
 }
 
 /// Diagnoses a session in which no peer has answered, also while it runs.
-pub(crate) struct NetworkMonitor {
+pub struct NetworkMonitor {
     pub(super) log: watch::Sender<ContactLog>,
     stream_counter: ByteCounter,
     peer_count: usize,

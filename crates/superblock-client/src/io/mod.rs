@@ -23,7 +23,6 @@ use std::{
     time::Duration,
 };
 
-pub use diagnosis::NetworkFailure;
 pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
 use futures_util::FutureExt;
@@ -34,12 +33,13 @@ use superblock_client_core::{
         Action, Candidate, CandidateList, ConnectionFailure, ConnectionId, Endpoint, Input,
         SUSPENSION_THRESHOLD, StateMachine, StoredChain, SyncMachine, SyncOptions, SyncOutcome,
     },
+    wallet::Flag,
 };
 use superblock_net::{
     dial::is_resource_exhaustion,
     transport::{ByteCounter, TransportError},
 };
-use superblock_wire::{Host, PeerAddress, PublicKey, Roles};
+use superblock_wire::{Host, PeerAddress, Roles};
 use tokio::sync::watch;
 
 use self::{
@@ -88,8 +88,8 @@ pub struct Session {
     proxy_password: Option<u128>,
     /// A call with several sessions gives all of them its own.
     pub(crate) budget: TrafficBudget,
-    /// Once it is true, each machine gets an [`Input::Interruption`].
-    pub(crate) interruption: Option<watch::Receiver<bool>>,
+    /// Once it is set, each machine gets an [`Input::Interruption`].
+    pub(crate) interruption: Flag,
     /// Whether the process was suspended during a machine. Its outcome does not tell that from an interruption.
     pub(crate) has_been_suspended: bool,
 }
@@ -121,7 +121,7 @@ impl Session {
             contact_log: watch::Sender::default(),
             proxy_password: None,
             budget: TrafficBudget::default(),
-            interruption: None,
+            interruption: Flag::default(),
             has_been_suspended: false,
         }
     }
@@ -154,10 +154,6 @@ impl Session {
     /// Returns the address under which `endpoint` was listed.
     pub fn get_address(&self, endpoint: Endpoint) -> &PeerAddress {
         self.directory.get_listed_address(endpoint)
-    }
-
-    pub(crate) fn get_key(&self, peer: usize) -> PublicKey {
-        self.get_address(Endpoint { peer, replica: 0 }).key
     }
 
     /// Returns the listed addresses that had not resolved when the last state machine ended.
@@ -224,7 +220,8 @@ impl Session {
     ) -> M::Outcome {
         let (start, mut now) = (self.environment.clock.get_elapsed_time(), Duration::ZERO);
         self.reported_byte_count = self.stream_counter.received_byte_count();
-        let mut interruption = pin!(wait_for_interruption(self.interruption.clone()).fuse());
+        let interruption = self.interruption.clone();
+        let mut interruption = pin!(interruption.wait_until_set().fuse());
         loop {
             while let Some(action) = machine.poll_action() {
                 self.perform_action(action);
@@ -424,15 +421,6 @@ impl Session {
         }
         actions.into_iter().for_each(|action| self.perform_action(action));
     }
-}
-
-async fn wait_for_interruption(interruption: Option<watch::Receiver<bool>>) {
-    if let Some(mut interruption) = interruption
-        && interruption.wait_for(|is_set| *is_set).await.is_ok()
-    {
-        return;
-    }
-    std::future::pending().await
 }
 
 fn classify_error(error: &TransportError) -> ConnectionFailure {

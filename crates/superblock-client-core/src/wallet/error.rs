@@ -3,8 +3,9 @@
 use std::{io, path::PathBuf};
 
 use superblock_chain::{Hash, ValidationError};
-use superblock_client_core::state::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT};
 use superblock_wire::{FileError, PeerListError};
+
+use crate::state::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT};
 
 /// A mistake in the setup or in an argument. What peers do never causes one: that is an undecided sync.
 #[derive(Debug, thiserror::Error)]

@@ -1,13 +1,13 @@
 //! What a client keeps in memory between calls.
 
 use superblock_chain::Hash;
-use superblock_client_core::state::{KnownStableSends, State, TipNotice};
 use superblock_proof::Proof;
 
-use crate::{
-    ClientError,
-    state::{FileContents, StateFile},
+use super::{
+    ClientError, Storage,
+    store::{FileContents, Store},
 };
+use crate::state::{KnownStableSends, State, TipNotice};
 
 /// What this client must report, even if another process erases the stored notices first.
 #[derive(Default)]
@@ -33,21 +33,21 @@ pub(super) struct StateCache {
 }
 
 impl StateCache {
-    pub(super) fn open(state_file: Option<&StateFile>) -> Result<Self, ClientError> {
+    pub(super) fn open(store: Option<&Store<impl Storage>>) -> Result<Self, ClientError> {
         let mut state_cache = Self::default();
-        state_cache.load_state(state_file)?;
+        state_cache.load_state(store)?;
         state_cache.reported_proof = state_cache.state.chain.as_ref().map(|chain| chain.proof.clone());
-        if let Some(state_file) = state_file {
-            state_cache.known_sends = state_file.stage_update(|ledger| KnownStableSends::new(ledger));
+        if let Some(store) = store {
+            state_cache.known_sends = store.stage_update(|ledger| KnownStableSends::new(ledger));
         }
         Ok(state_cache)
     }
 
     /// Takes what other processes have stored.
-    pub(super) fn load_state(&mut self, state_file: Option<&StateFile>) -> Result<(), ClientError> {
-        self.file_state = match state_file.map_or(Ok(FileContents::Missing), StateFile::read_contents)? {
+    pub(super) fn load_state(&mut self, store: Option<&Store<impl Storage>>) -> Result<(), ClientError> {
+        self.file_state = match store.map_or(Ok(FileContents::Missing), Store::read_contents)? {
             FileContents::Valid(current) => {
-                let publisher = state_file.and_then(|state_file| state_file.publisher);
+                let publisher = store.and_then(|store| store.publisher);
                 self.state.merge_changes(&self.file_state.take().unwrap_or_default(), &current, publisher);
                 Some(*current)
             }

@@ -3,15 +3,14 @@
 use serde::{Serialize, Serializer};
 use superblock_chain::Hash;
 
-use superblock_client_core::{
+use super::sync::SyncReport;
+use crate::{
     query::{BlockStatus, Confirmation, Payment, PaymentEvent, PaymentStatus},
     serialize_fields,
     state::BlockId,
 };
 
-use super::sync::SyncReport;
-
-/// The result of [`Client::confirm`](crate::Client::confirm). It serializes to the object that
+/// The result of [`Wallet::confirm`](crate::wallet::Wallet::confirm). It serializes to the object that
 /// `superblock confirm --json` prints.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "the report may carry a reorg notice"]
@@ -73,7 +72,7 @@ impl Serialize for PaymentReport {
     }
 }
 
-/// The result of [`Client::confirm_many`](crate::Client::confirm_many).
+/// The result of [`Wallet::confirm_many`](crate::wallet::Wallet::confirm_many).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[must_use = "the report may carry a reorg notice"]
 #[non_exhaustive]
@@ -96,7 +95,7 @@ pub struct BlockCheck {
     pub confirmation_count: Option<u64>,
 }
 
-/// The result of [`Client::check_blocks`](crate::Client::check_blocks).
+/// The result of [`Wallet::check_blocks`](crate::wallet::Wallet::check_blocks).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[must_use = "the report may carry a reorg notice"]
 #[non_exhaustive]
@@ -107,7 +106,7 @@ pub struct BlocksReport {
     pub sync: SyncReport,
 }
 
-/// The result of [`Follower::wait_for_payments`](crate::Follower::wait_for_payments). It serializes to the
+/// The result of [`Follower::wait_for_payments`](crate::wallet::Follower::wait_for_payments). It serializes to the
 /// object of `sync` with two more fields.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[must_use = "the update may carry a reorg notice"]

@@ -2,25 +2,22 @@
 
 use std::time::Duration;
 
-use superblock_client_core::{
-    query::{
-        Announcement, ListTrigger, QueryPeers, ReorgCheck, Search, SearchRequest, SearchResults, SendCheck,
-        Suspended,
-    },
-    state::{KnownStableSends, State},
-    sync::{Input, SUSPENSION_THRESHOLD, SyncOutcome, VerifiedChain},
-};
+use superblock_chain::BlockReference;
 use superblock_proof::Proof;
-use tokio::sync::watch;
 
 use super::{
-    context::Client,
+    ClientError, Flag, PeerSummary, Phase, Platform, Progress, Session, SyncReport, VerifiedTip, Wallet,
     queries::Queries,
     state_cache::StateCache,
     sync_run::{CallContext, SyncRun},
 };
 use crate::{
-    BlockReference, ClientError, PeerSummary, Phase, Progress, SyncReport, UndecidedReason, VerifiedTip,
+    query::{
+        Announcement, ListTrigger, QueryPeers, ReorgCheck, Search, SearchRequest, SearchResults, SendCheck,
+        Suspended,
+    },
+    state::{KnownStableSends, State},
+    sync::{SUSPENSION_THRESHOLD, SyncOutcome, UndecidedReason, VerifiedChain},
 };
 
 /// More time than this between the decision and the return, queries aside, shows a suspension.
@@ -40,7 +37,7 @@ pub(super) struct Call<'a> {
     pub(super) silence_limit: Option<Duration>,
 }
 
-pub(super) struct AttemptResult {
+pub(super) struct AttemptResult<P: Platform> {
     pub(super) report: SyncReport,
     pub(super) search_results: SearchResults,
     /// The proof of the report's tip.
@@ -51,20 +48,20 @@ pub(super) struct AttemptResult {
     pub(super) has_network_change: bool,
     /// Set if a later claim has ruled out the verified tip, which has therefore been discarded. The next attempt starts
     /// with this outcome of the continued sync.
-    pub(super) continuation: Option<Decision>,
+    pub(super) continuation: Option<Decision<P>>,
 }
 
 /// A sync that has ended.
-pub(super) struct Decision {
-    run: SyncRun,
+pub(super) struct Decision<P: Platform> {
+    run: SyncRun<P>,
     outcome: SyncOutcome,
     /// A clock reading.
     time: Duration,
 }
 
 /// The steps of an attempt after its sync.
-struct Attempt<'a> {
-    client: &'a Client,
+struct Attempt<'a, P: Platform> {
+    client: &'a Wallet<P>,
     state_cache: &'a mut StateCache,
     context: &'a mut CallContext,
     call: Call<'a>,
@@ -76,14 +73,14 @@ struct Attempt<'a> {
     has_resent: bool,
     /// The time since the decision that the peers have taken.
     query_duration: Duration,
-    result: AttemptResult,
+    result: AttemptResult<P>,
 }
 
 fn get_tip(outcome: &SyncOutcome) -> Option<BlockReference> {
     outcome.result.as_ref().ok().map(VerifiedChain::tip)
 }
 
-impl AttemptResult {
+impl<P: Platform> AttemptResult<P> {
     fn new_undecided(reason: UndecidedReason, list_version: u64) -> Self {
         Self {
             report: SyncReport { list_version, ..SyncReport::new_undecided(reason) },
@@ -96,7 +93,7 @@ impl AttemptResult {
     }
 }
 
-impl Client {
+impl<P: Platform> Wallet<P> {
     /// `deadline` is a clock reading.
     pub(super) async fn run_attempt(
         &self,
@@ -104,12 +101,12 @@ impl Client {
         context: &mut CallContext,
         call: Call<'_>,
         deadline: Duration,
-        continuation: Option<Decision>,
-        interruption: watch::Receiver<bool>,
-    ) -> Result<AttemptResult, ClientError> {
+        continuation: Option<Decision<P>>,
+        interruption: &Flag,
+    ) -> Result<AttemptResult<P>, ClientError> {
         let (start, mut progress) = (self.get_time(), Progress::default());
         self.report_progress(progress);
-        state_cache.load_state(self.state_file.as_deref())?;
+        state_cache.load_state(self.store.as_deref())?;
         let mut state = state_cache.state.clone();
         let list = self.get_list_rules().select_list(&state);
         // Its outcome says nothing about a chain that another process has stored since.
@@ -130,14 +127,14 @@ impl Client {
             }
             None => {
                 let mut run = self.start_sync(list, &state, context, deadline);
-                run.session.interruption = Some(interruption.clone());
+                run.interruption = interruption.clone();
                 let outcome = self
                     .run_sync(&mut run, &mut state, context, deadline, call.silence_limit, &mut progress)
                     .await;
                 Decision { run, outcome, time: self.get_time() }
             }
         };
-        decision.run.session.interruption = Some(interruption);
+        decision.run.interruption = interruption.clone();
         let verified = decision.outcome.result.as_ref().ok();
         let mut attempt = Attempt {
             client: self,
@@ -172,7 +169,7 @@ impl Client {
         let next_tip = next_outcome.as_ref().and_then(get_tip).filter(|_| !is_continuation);
         let has_heavier_claim = next_tip.is_some_and(|tip| Some(tip) != get_tip(&outcome))
             || attempt.context.evidence.rules_out(verified);
-        result.has_network_change = is_interrupted && !run.session.has_been_suspended;
+        result.has_network_change = is_interrupted && !run.session.has_been_suspended();
         result.has_new_list = attempt.state.peer_list != attempt.state_cache.state.peer_list;
         result.continuation = next_outcome
             .filter(|_| has_heavier_claim && !is_interrupted)
@@ -182,9 +179,12 @@ impl Client {
     }
 }
 
-impl Attempt<'_> {
+impl<P: Platform> Attempt<'_, P> {
     /// Asks about the reorg, the payments, the stored sends and the list, and fills in the report.
-    async fn run_queries(&mut self, Decision { run, outcome, time }: &mut Decision) -> Result<(), Suspended> {
+    async fn run_queries(
+        &mut self,
+        Decision { run, outcome, time }: &mut Decision<P>,
+    ) -> Result<(), Suspended> {
         let Self {
             client,
             state,
@@ -194,7 +194,7 @@ impl Attempt<'_> {
             ..
         } = self;
         let (has_drawn, consensus) = (!self.context.evidence.lacks_draw(), &client.network.consensus);
-        let mut queries = Queries::new(client, &mut run.session, self.deadline);
+        let mut queries = Queries::new(client, &mut run.session, self.deadline, &run.interruption);
         (queries.sync, queries.progress) = (
             self.context.evidence.sync.as_deref_mut(),
             Progress { phase: Phase::Confirming, ..self.progress },
@@ -213,7 +213,7 @@ impl Attempt<'_> {
             if let Ok(verified) = &outcome.result {
                 if let item_count @ 1.. = payments.len() + call.search.blocks.len() {
                     client.report_progress(queries.progress);
-                    queries.session.budget.record_item_count(item_count);
+                    queries.session.get_budget().record_item_count(item_count);
                     let mut search = Search::new(
                         consensus,
                         verified,
@@ -263,11 +263,11 @@ impl Attempt<'_> {
     /// and its next outcome is returned.
     async fn recheck_adoption(
         &mut self,
-        Decision { run, outcome, .. }: &mut Decision,
+        Decision { run, outcome, .. }: &mut Decision<P>,
         is_interrupted: bool,
     ) -> Option<SyncOutcome> {
         let sync = self.context.evidence.sync.as_deref_mut().expect("`start_sync` has created it");
-        run.session.drain_datagrams(|datagram| sync.add_late_input(&Input::Datagram(datagram))).await;
+        run.session.drain_inputs(|input| sync.add_late_input(input)).await;
         if is_interrupted || !self.context.evidence.rules_out(outcome.result.as_ref().ok()) {
             return None;
         }
@@ -294,7 +294,7 @@ impl Attempt<'_> {
         decision_time: Duration,
         has_heavier_claim: bool,
         is_interrupted: bool,
-    ) -> AttemptResult {
+    ) -> AttemptResult<P> {
         let Self { client, state_cache, state, mut send_check, mut result, .. } = self;
         let verified = verified.filter(|_| !has_heavier_claim);
         if !has_heavier_claim {
@@ -330,7 +330,7 @@ impl Attempt<'_> {
     }
 }
 
-impl Queries<'_> {
+impl<P: Platform> Queries<'_, P> {
     async fn describe_tip(
         &mut self,
         verified: &VerifiedChain,

@@ -6,10 +6,12 @@ use std::{
 };
 
 use superblock_chain::Hash;
-use superblock_client_core::query::{ProvenBlock, SearchResults};
-use tokio::sync::Notify;
 
-use crate::{BlockId, Payment, PaymentEvent, PaymentStatus};
+use super::signal::Signal;
+use crate::{
+    query::{Payment, PaymentEvent, PaymentStatus, ProvenBlock, SearchResults},
+    state::BlockId,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Entry {
@@ -31,10 +33,10 @@ pub(super) struct RestoredUpdate {
     pub(super) has_started_sync: bool,
 }
 
-/// The watched payments of one [`Follower`](crate::Follower). Clones share them, so another task can
+/// The watched payments of one [`Follower`](crate::wallet::Follower). Clones share them, so another task can
 /// change them while the follower waits.
 #[derive(Clone, Default)]
-pub struct Watchlist(Arc<(Mutex<Entries>, Notify, Mutex<Option<RestoredUpdate>>)>);
+pub struct Watchlist(Arc<(Mutex<Entries>, Signal, Mutex<Option<RestoredUpdate>>)>);
 
 impl Watchlist {
     /// Watches the transaction with `id`, and makes the follower sync at once. `last_block` is the block of
@@ -46,7 +48,7 @@ impl Watchlist {
             proven_block: None,
             status: None,
         });
-        self.0.1.notify_one();
+        self.0.1.notify_all();
     }
 
     /// Stops watching the transaction with `id`.
@@ -62,7 +64,7 @@ impl Watchlist {
         restored.events.extend(events);
         restored.send_ids.extend(send_ids);
         restored.has_started_sync = false;
-        self.0.1.notify_one();
+        self.0.1.notify_all();
     }
 
     pub(super) fn lock_restored_update(&self) -> MutexGuard<'_, Option<RestoredUpdate>> {
@@ -85,10 +87,14 @@ impl Watchlist {
 
     /// Returns once a payment has had no update, or an update has been restored.
     pub(super) async fn wait_for_new_payment(&self) {
-        while self.lock_entries().values().all(|entry| entry.status.is_some())
-            && self.lock_restored_update().as_ref().is_none_or(|restored| restored.has_started_sync)
-        {
-            self.0.1.notified().await;
+        loop {
+            let change = self.0.1.wait_for_next();
+            if self.lock_entries().values().any(|entry| entry.status.is_none())
+                || self.lock_restored_update().as_ref().is_some_and(|restored| !restored.has_started_sync)
+            {
+                return;
+            }
+            change.await;
         }
     }
 

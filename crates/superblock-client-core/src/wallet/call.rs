@@ -3,22 +3,19 @@
 use std::time::Duration;
 
 use superblock_chain::Hash;
-use superblock_client_core::{
-    TrafficBudget,
-    call::CallEvidence,
-    query::{SearchRequest, SearchResults, SearchScope},
-};
 use superblock_wire::Challenge;
 
 use super::{
+    BlockCheck, BlocksReport, ClientError, Flag, PaymentReport, PaymentsReport, Platform, SyncReport, Wallet,
     attempt::{AttemptResult, Call},
-    context::Client,
-    queries::run_interruptible,
     sync_run::CallContext,
 };
 use crate::{
-    BlockCheck, BlockId, BlocksReport, ClientError, PaymentReport, PaymentsReport, SyncReport,
-    UndecidedReason,
+    TrafficBudget,
+    call::CallEvidence,
+    query::{SearchRequest, SearchResults, SearchScope},
+    state::BlockId,
+    sync::UndecidedReason,
 };
 
 /// A call starts again after a suspension at most this many times.
@@ -35,7 +32,7 @@ pub(super) struct CallResult {
     pub(super) challenges: Vec<Challenge>,
 }
 
-impl Client {
+impl<P: Platform> Wallet<P> {
     /// Asks random peers for their tips and verifies the one with the most work. After `timeout`
     /// the result is "cannot decide". A suspension restarts the sync. Like every call that syncs but `check_blocks`, it then
     /// checks the stored sends, and resends those that are due.
@@ -118,17 +115,9 @@ impl Client {
         };
         let (mut next_continuation, mut earlier_refusal, mut queued_duration) = (None, None, Duration::ZERO);
         loop {
-            let run_attempt = async |interruption| {
-                self.run_attempt(
-                    &mut state_cache,
-                    &mut context,
-                    call,
-                    deadline,
-                    next_continuation.take(),
-                    interruption,
-                )
-                .await
-            };
+            let (interruption, continuation) = (Flag::default(), next_continuation.take());
+            let attempt =
+                self.run_attempt(&mut state_cache, &mut context, call, deadline, continuation, &interruption);
             let AttemptResult {
                 mut report,
                 search_results,
@@ -136,7 +125,7 @@ impl Client {
                 has_new_list,
                 has_network_change,
                 continuation,
-            } = run_interruptible(self.network_change.notified(), run_attempt).await?;
+            } = interruption.set_on_event(self.network_change.wait_for_next(), attempt).await?;
             byte_count += report.byte_count;
             queued_duration += report.queued_duration;
             if has_network_change {

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use serde::{Serialize, Serializer};
 use superblock_chain::Hash;
-use superblock_client_core::serialize_fields;
 use superblock_wire::{PeerAddress, SendRefusal};
 
-use crate::{NetworkFailure, SendStatus, UndecidedReason};
+use super::NetworkFailure;
+use crate::{serialize_fields, state::SendStatus, sync::UndecidedReason};
 
 /// One peer's refusal of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,7 +19,7 @@ pub struct Refusal {
     pub reason: SendRefusal,
 }
 
-/// The result of [`Client::send`](crate::Client::send). It serializes to the object that
+/// The result of [`Wallet::send`](crate::wallet::Wallet::send). It serializes to the object that
 /// `superblock send --json` prints.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "no peer may have accepted the transaction"]

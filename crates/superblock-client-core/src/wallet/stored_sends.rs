@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use superblock_chain::{Hash, Transaction};
-use superblock_client_core::{
+
+use super::{ClientError, Platform, StoredTip, Wallet, queries::Queries};
+use crate::{
     query::{OfferRun, QueryPeers, SendCheck, Suspended, UploadPermission},
-    state::Sends,
+    state::{Sends, SentPayment},
 };
 
-use super::{context::Client, queries::Queries};
-use crate::{ClientError, SentPayment, StoredTip};
-
-impl Client {
+impl<P: Platform> Wallet<P> {
     /// Returns the last tip that a client of this state has verified, without using the network. Only a sync shows
     /// whether it is still on the chain. Fails while the state file is corrupt.
     pub fn get_stored_tip(&self) -> Result<Option<StoredTip>, ClientError> {
@@ -59,7 +58,7 @@ impl Client {
     }
 }
 
-impl Queries<'_> {
+impl<P: Platform> Queries<'_, P> {
     /// Resends the sends that are due. The call's last write stores what remains unsaved, or reports the failure.
     pub(super) async fn resend_transactions(
         &mut self,

@@ -2,35 +2,35 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use superblock_client_core::{
+use futures_lite::future::or;
+use superblock_wire::{
+    PeerList,
+    datagram::{DatagramRequest, Tag},
+};
+
+use super::{
+    Flag, Platform, Progress, Session, Wallet, create_generator,
+    progress::{ListFallback, ProgressMachine},
+    queries::Queries,
+};
+use crate::{
     Allowance, Traffic, TrafficBudget,
     call::CallEvidence,
     query::{ListTrigger, QUERY_TIMEOUT},
     state::State,
-    sync::{Action, Candidate, Endpoint, Input, SyncOptions, SyncOutcome, Transport},
+    sync::{Candidate, Endpoint, SyncOptions, SyncOutcome, Transport, UndecidedReason},
 };
-use superblock_wire::{
-    PeerList,
-    datagram::{DatagramReply, DatagramRequest, Tag},
-};
-
-use super::{
-    context::Client,
-    progress::{ListFallback, ProgressMachine},
-    queries::Queries,
-};
-use crate::{Progress, UndecidedReason, environment::create_generator, io::Session};
 
 /// The peers that get a datagram while UDP is believed to be blocked.
 const UDP_PROBE_COUNT: usize = 2;
 
 /// A reply to these shows that the phone has left the network that blocked UDP.
-fn send_udp_probes(session: &mut Session, peer_count: usize) {
+fn send_udp_probes(session: &mut impl Session, peer_count: usize) {
     let datagram = DatagramRequest::Claim { tag: Tag::default(), nonce: [0; 16], stripe: None }.encode();
     for peer in 0..UDP_PROBE_COUNT.min(peer_count) {
         let endpoint = Endpoint { peer, replica: 0 };
-        if session.budget.deduct_traffic(Allowance::Sync, Traffic::from_datagrams(1)) {
-            session.perform_action(Action::SendDatagram { endpoint, datagram: datagram.clone() });
+        if session.get_budget().deduct_traffic(Allowance::Sync, Traffic::from_datagrams(1)) {
+            session.send_datagram(endpoint, datagram.clone());
         }
     }
 }
@@ -47,8 +47,9 @@ pub(super) struct CallContext {
 }
 
 /// A sync with its sockets. Its machine is in the call's evidence.
-pub(super) struct SyncRun {
-    pub(super) session: Session,
+pub(super) struct SyncRun<P: Platform> {
+    pub(super) session: P::Session,
+    pub(super) interruption: Flag,
     pub(super) list: PeerList,
     candidates: Vec<Candidate>,
     /// Whether any datagram has been answered, such as a probe.
@@ -57,7 +58,7 @@ pub(super) struct SyncRun {
     pub(super) started_at: Duration,
 }
 
-impl Client {
+impl<P: Platform> Wallet<P> {
     /// Creates a sync with the nodes of `list` that ends at the clock reading `deadline`.
     pub(super) fn start_sync(
         &self,
@@ -65,14 +66,13 @@ impl Client {
         state: &State,
         CallContext { evidence, budget, has_requested_list, .. }: &mut CallContext,
         deadline: Duration,
-    ) -> SyncRun {
-        let environment = &self.options.environment;
-        let unix_time = environment.clock.get_unix_time();
+    ) -> SyncRun<P> {
+        let unix_time = self.get_unix_time();
         let ((drawn, inheritance), roles) =
             (evidence.draw_peers(&list, &mut create_generator()), &list.roles);
         let additional_peer_count = evidence.additional_peer_count;
-        let mut session = self.create_session(&drawn).with_roles(roles);
-        session.budget = budget.clone();
+        let mut session =
+            self.platform.create_session(&self.network.consensus, &drawn, roles, budget.clone());
         let mut candidate_list = session.build_candidate_list();
         // With monitors, the list has every signing key, and no peer is skipped.
         if roles.monitors.is_empty() {
@@ -90,7 +90,7 @@ impl Client {
         options.direct_peer_count = options.direct_peer_count.saturating_add(additional_peer_count);
         options.has_used_datagrams |= state.chain.is_some() && !state.is_udp_blocked;
         options.has_used_datagrams &= !self.has_changed_network.swap(false, Ordering::Relaxed);
-        if state.is_udp_blocked && environment.select_transport(options.transport) == Transport::Datagrams {
+        if state.is_udp_blocked && self.platform.select_transport(options.transport) == Transport::Datagrams {
             (options.transport, options.direct_peer_count) = (Transport::Streams, 1);
             options.defers_datagrams = true;
             send_udp_probes(&mut session, candidates.len());
@@ -98,20 +98,27 @@ impl Client {
         let mut machine = session.create_sync(options, candidate_list, state.chain.clone());
         inheritance.apply_to(&mut machine, &list);
         evidence.sync = Some(Box::new(machine));
-        SyncRun { session, list, candidates, has_reply: false, started_at: self.get_time() }
+        SyncRun {
+            session,
+            interruption: Flag::default(),
+            list,
+            candidates,
+            has_reply: false,
+            started_at: self.get_time(),
+        }
     }
 
     /// Runs the sync in `context` until it has an outcome, and updates all of `state` but its chain.
     pub(super) async fn run_sync(
         &self,
-        run: &mut SyncRun,
+        run: &mut SyncRun<P>,
         state: &mut State,
         context: &mut CallContext,
         deadline: Duration,
         silence_limit: Option<Duration>,
         progress: &mut Progress,
     ) -> SyncOutcome {
-        let SyncRun { session, list, candidates, has_reply, .. } = run;
+        let SyncRun { session, interruption, list, candidates, has_reply, .. } = run;
         let (timeout, unix_time) = (deadline.saturating_sub(self.get_time()), self.get_unix_time());
         let list_fallback = ListFallback {
             time: timeout - QUERY_TIMEOUT.min(timeout / 4),
@@ -119,25 +126,21 @@ impl Client {
             has_other_peers: !self.get_list_rules().list_shipped_peers(list).is_empty(),
         };
         let machine = context.evidence.sync.as_deref_mut().expect("`start_sync` has created it");
-        let on_input = |input: &Input<'_>| {
-            *has_reply = *has_reply
-                || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
-        };
         let monitor = session.create_monitor();
         let progress_machine = ProgressMachine {
             client: self,
             machine,
             progress,
             monitor,
+            has_reply,
             list_fallback,
             silence_limit,
             now: Duration::ZERO,
         };
-        let outcome = tokio::select! {
-            biased;
-            never = session.probe_portal() => match never {},
-            outcome = session.run_machine(progress_machine, on_input) => outcome,
-        };
+        let portal_probe = session.probe_portal();
+        let outcome =
+            or(async { match portal_probe.await {} }, session.run_machine(progress_machine, interruption))
+                .await;
         if let sources @ [entry, ..] = machine.list_newer_sources() {
             context.has_requested_list = true;
             let trigger = if list.roles.monitors.is_empty() {
@@ -148,7 +151,10 @@ impl Client {
                 ListTrigger::Attestations(sources)
             };
             // The next sync notices a suspension too.
-            let _ = Queries::new(self, session, deadline).with_state(state).update_list(state, trigger).await;
+            let _ = Queries::new(self, session, deadline, interruption)
+                .with_state(state)
+                .update_list(state, trigger)
+                .await;
             return outcome;
         }
 
@@ -167,7 +173,7 @@ impl Client {
     fn build_sync_options(&self, deadline: Duration) -> SyncOptions {
         let (options, network) = (&self.options.sync, &self.network);
         SyncOptions {
-            deadline: deadline.saturating_sub(self.options.environment.clock.get_elapsed_time()),
+            deadline: deadline.saturating_sub(self.get_time()),
             minimum_work: options.minimum_work.max(network.minimum_work),
             reference_difficulty: options.reference_difficulty.or(network.reference_difficulty),
             ..options.clone()

@@ -1,22 +1,21 @@
 //! The signed list of peers.
 
-use superblock_client_core::{
+use superblock_wire::PeerList;
+
+use super::{ClientError, Platform, Session, Wallet, create_generator, queries::Queries};
+use crate::{
     peers::draw_peers,
     query::{ListTrigger, ListUpdate, QUERY_TIMEOUT, Suspended},
     state::State,
     sync::PeerReport,
 };
-use superblock_wire::PeerList;
 
-use super::{context::Client, queries::Queries};
-use crate::{ClientError, environment::create_generator};
-
-impl Client {
+impl<P: Platform> Wallet<P> {
     /// Stores the signed list in `bytes`, which the app has got from its own channel, such as a push message. Returns whether it is
     /// newer than the wallet's list, which otherwise remains. After [`ClientError::UnsavedList`], a repeat saves it. It waits for a running call.
     pub async fn import_peer_list(&self, bytes: &[u8]) -> Result<bool, ClientError> {
         let mut state_cache = self.get_state_cache().lock().await;
-        state_cache.load_state(self.state_file.as_deref())?;
+        state_cache.load_state(self.store.as_deref())?;
         let result = self.get_list_rules().import_list(&mut state_cache.state, bytes);
         let is_newer = result.ok_or(ClientError::NoPublisher)??;
         let deadline = self.get_time() + QUERY_TIMEOUT;
@@ -25,7 +24,7 @@ impl Client {
     }
 }
 
-impl Queries<'_> {
+impl<P: Platform> Queries<'_, P> {
     /// Stores the newest list that the peers of `trigger` deliver. A slow source is remembered only as that of a list.
     pub(super) async fn update_list(
         &mut self,
@@ -37,7 +36,7 @@ impl Queries<'_> {
         if let Some(mut update) = ListUpdate::new(rules, state, keys, self.client.get_unix_time(), trigger) {
             let outcome = self.run_handler(&mut update).await?;
             if update.finish(&outcome) {
-                self.session.budget.record_new_list();
+                self.session.get_budget().record_new_list();
             }
         }
         self.slow_keys = slow_keys;

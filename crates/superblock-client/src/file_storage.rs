@@ -8,35 +8,29 @@ use std::{
     fs::{self, File, OpenOptions},
     io::{self, Read},
     path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard, TryLockError},
+    time::Duration,
 };
 
+use futures_lite::future::{Boxed, block_on};
 use rand::Rng;
-use superblock_net::{copy_file_access, flush_directory};
+use superblock_client_core::wallet::{DeadlineCheck, Storage};
+use superblock_net::{copy_file_access, flush_directory, follow_links};
 
-use crate::environment::create_generator;
+use crate::{ClientError, ProcessLocal, blocking_write::run_write, environment::create_generator};
 
-/// One byte string that several processes share. Any of them can be suspended or killed at any time, so no call may
-/// wait for another process.
-pub(crate) trait Storage: Send + Sync {
-    /// Returns `None` if nothing is stored.
-    fn load(&self) -> io::Result<Option<Vec<u8>>>;
-
-    /// Stores `bytes` atomically and durably if [`Self::load`] would return `expected`. Otherwise, and possibly during
-    /// another swap, it returns false and changes nothing. After an error, either version may be stored.
-    fn compare_and_swap(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool>;
-
-    /// Keeps a copy of the stored bytes if they are still `corrupt_bytes`. They may be other data, named by mistake.
-    fn back_up_corruption(&self, corrupt_bytes: &[u8]) -> io::Result<()>;
-}
-
+const WRITER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A longer file is read only this far, and so fails its checksum.
 const MAXIMUM_READ_BYTES: u64 = 4 << 20;
 /// The hexadecimal digits in the name of a temporary file.
 const TOKEN_LENGTH: usize = 16;
 
-pub(super) struct FileStorage {
+/// A state file.
+pub struct FileStorage {
     /// It is absolute, and no symbolic link.
-    pub(super) path: PathBuf,
+    path: PathBuf,
+    /// The writers of this client queue here, so that a reader waits for at most one of them.
+    writer: ProcessLocal<Mutex<()>>,
 }
 
 /// The path of a file that is deleted with this value.
@@ -69,12 +63,35 @@ fn read_prefix(file: &File) -> io::Result<Vec<u8>> {
 }
 
 impl FileStorage {
+    /// Creates the file's directory if it is missing.
+    pub(crate) fn open(path: &Path) -> Result<Arc<Self>, ClientError> {
+        let create_error = |cause| ClientError::StateAccess { path: path.to_owned(), cause };
+        let storage = Self {
+            path: follow_links(path).map_err(create_error)?,
+            writer: ProcessLocal::new(Mutex::new(())),
+        };
+        storage.create_directory().map_err(create_error)?;
+        Ok(Arc::new(storage))
+    }
+
+    fn lock_writer(&self, check_deadline: &DeadlineCheck) -> io::Result<MutexGuard<'_, ()>> {
+        let writer = self.writer.get_or_inherit(|_| Mutex::new(()));
+        loop {
+            match writer.try_lock() {
+                Ok(guard) => return Ok(guard),
+                Err(TryLockError::Poisoned(error)) => return Ok(error.into_inner()),
+                Err(TryLockError::WouldBlock) => check_deadline()?,
+            }
+            std::thread::sleep(WRITER_POLL_INTERVAL);
+        }
+    }
+
     fn get_directory(&self) -> &Path {
         self.path.parent().unwrap_or(&self.path)
     }
 
     /// Creates the missing ancestors of the file.
-    pub(super) fn create_directory(&self) -> io::Result<()> {
+    fn create_directory(&self) -> io::Result<()> {
         let directory = self.get_directory();
         let missing_count = directory.ancestors().take_while(|directory| !directory.is_dir()).count();
         if missing_count > 0 {
@@ -131,11 +148,27 @@ impl FileStorage {
 }
 
 impl Storage for FileStorage {
+    fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    fn run_write<R: Send + 'static>(
+        self: Arc<Self>,
+        check_deadline: DeadlineCheck,
+        write: impl AsyncFnOnce() -> R + Send + 'static,
+    ) -> Boxed<io::Result<R>> {
+        Box::pin(run_write(move || self.lock_writer(&check_deadline).map(|_writer| block_on(write()))))
+    }
+
+    fn run_write_now(self: Arc<Self>, check_deadline: DeadlineCheck, write: impl AsyncFnOnce()) {
+        let _ = self.lock_writer(&check_deadline).map(|_writer| block_on(write()));
+    }
+
     fn load(&self) -> io::Result<Option<Vec<u8>>> {
         ignore_missing_file(File::open(&self.path))?.map(|file| read_prefix(&file)).transpose()
     }
 
-    fn compare_and_swap(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {
+    async fn compare_and_swap(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {
         self.create_directory()?;
         // The files of killed writers may have filled the disk.
         let temporary_file =
@@ -162,8 +195,19 @@ impl Storage for FileStorage {
 mod tests {
     use super::*;
 
-    fn create_storage(directory: &tempfile::TempDir) -> FileStorage {
-        FileStorage { path: directory.path().join("wallet.state") }
+    fn create_storage(directory: &tempfile::TempDir) -> Arc<FileStorage> {
+        FileStorage::open(&directory.path().join("wallet.state")).unwrap()
+    }
+
+    #[test]
+    fn strict_timeout_ends_the_wait_for_other_writers() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = create_storage(&directory);
+        let expired: DeadlineCheck = Arc::new(|| Err(io::ErrorKind::TimedOut.into()));
+        let writer = storage.lock_writer(&expired).unwrap();
+        assert_eq!(storage.lock_writer(&expired).unwrap_err().kind(), io::ErrorKind::TimedOut);
+        drop(writer);
+        assert!(storage.lock_writer(&expired).is_ok());
     }
 
     #[test]
@@ -172,7 +216,8 @@ mod tests {
         let storage = create_storage(&directory);
         let swaps: [(Option<&[u8]>, _); 5] =
             [(Some(b""), b"0"), (None, b"1"), (None, b"2"), (Some(b"2"), b"3"), (Some(b"1"), b"4")];
-        let results = swaps.map(|(expected, bytes)| storage.compare_and_swap(expected, bytes).unwrap());
+        let results =
+            swaps.map(|(expected, bytes)| block_on(storage.compare_and_swap(expected, bytes)).unwrap());
         assert_eq!(
             (results, storage.load().unwrap().unwrap()),
             ([false, true, false, false, true], b"4".to_vec())
@@ -187,7 +232,7 @@ mod tests {
             fs::write(storage.path.with_added_extension("tmp.backup"), "other").unwrap();
             let suspended = storage.write_temporary_file(&b"stale"[..]).unwrap();
             assert!(!has_compared || storage.prepare_rename(&suspended, None).unwrap());
-            assert!(storage.compare_and_swap(None, b"new").unwrap());
+            assert!(block_on(storage.compare_and_swap(None, b"new")).unwrap());
             assert!(!suspended.rename_to(&storage.path).unwrap());
             assert_eq!(storage.load().unwrap().unwrap(), b"new");
             assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
@@ -199,7 +244,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let storage = create_storage(&directory);
         let loser = storage.write_temporary_file(&b"stale"[..]).unwrap();
-        assert!(storage.compare_and_swap(None, b"1").unwrap());
+        assert!(block_on(storage.compare_and_swap(None, b"1")).unwrap());
         let next = storage.write_temporary_file(&b"2"[..]).unwrap();
         assert!(!storage.prepare_rename(&loser, None).unwrap());
         assert!(storage.prepare_rename(&next, Some(b"1")).unwrap() && next.rename_to(&storage.path).unwrap());
@@ -212,7 +257,7 @@ mod tests {
         let increment_length = || loop {
             let old = storage.load().unwrap();
             let bytes = vec![0; old.as_ref().map_or(0, Vec::len) + 1];
-            if storage.compare_and_swap(old.as_deref(), &bytes).unwrap() {
+            if block_on(storage.compare_and_swap(old.as_deref(), &bytes)).unwrap() {
                 return;
             }
         };

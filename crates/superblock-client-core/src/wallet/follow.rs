@@ -3,28 +3,21 @@
 //! Between two syncs the follower polls one peer per interval. A poll starts the next sync, and its
 //! claim stands in that sync. So a false one costs time, bytes or one refusal, and never gives a tip.
 
-use std::{collections::HashMap, ops::Deref, sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use futures_lite::future::or;
 use rand::{Rng, seq::IndexedRandom};
 use superblock_chain::BlockReference;
-use superblock_client_core::{
-    query::{Announcement, Poll, SHORT_QUERY_TIMEOUT, SearchRequest, SearchScope},
-    state::KnownStableSends,
-    sync::Transport,
-};
 use superblock_wire::{Challenge, NonceSeed, PeerAddress, PublicKey};
-use tokio::sync::watch;
 
 use super::{
-    attempt::Call,
-    call::CallResult,
-    context::Client,
-    queries::{Queries, run_interruptible},
-    watchlist::Watchlist,
+    ClientError, Flag, FollowUpdate, Platform, Session, SyncReport, Wallet, Watchlist, attempt::Call,
+    call::CallResult, create_generator, queries::Queries,
 };
 use crate::{
-    ClientError, FollowUpdate, PaymentStatus, PeerOutcome, SentPayment, SyncReport, UndecidedReason,
-    environment::create_generator, io::Session,
+    query::{Announcement, PaymentStatus, Poll, SHORT_QUERY_TIMEOUT, SearchRequest, SearchScope},
+    state::{KnownStableSends, SentPayment},
+    sync::{PeerOutcome, Transport, UndecidedReason},
 };
 
 /// Bounds the load that a mistaken interval puts on the peers.
@@ -42,8 +35,8 @@ const FALSE_POLL_PENALTY: Duration = Duration::from_secs(600);
 
 /// Reports new tips and watched payments. Each tip comes from a whole sync with newly drawn peers, and one
 /// runs every minute, so no peer can hold the wallet on an old tip by keeping silent.
-pub struct Follower<'a> {
-    client: Box<dyn Deref<Target = Client> + Send + Sync + 'a>,
+pub struct Follower<P: Platform> {
+    client: Arc<Wallet<P>>,
     interval: Duration,
     timeout: Duration,
     watchlist: Watchlist,
@@ -72,36 +65,27 @@ pub struct Follower<'a> {
 }
 
 /// The jitter keeps phones that woke together from syncing together ever after.
-fn compute_wake_time(client: &Client, delay: Duration) -> Duration {
+fn compute_wake_time(client: &Wallet<impl Platform>, delay: Duration) -> Duration {
     let jitter = delay.mul_f64(create_generator().random_range(0.0..0.2));
     client.get_time().saturating_add(delay.saturating_sub(jitter))
 }
 
-fn compute_poll_time(client: &Client, interval: Duration, busy_count: u32) -> Duration {
+fn compute_poll_time(client: &Wallet<impl Platform>, interval: Duration, busy_count: u32) -> Duration {
     let delay = interval.saturating_mul(2_u32.saturating_pow(busy_count)).min(SYNC_PERIOD.max(interval));
     compute_wake_time(client, delay)
 }
 
-impl Client {
-    /// Returns a follower that looks for a new tip every `interval`. `timeout` limits each sync.
-    pub fn follow(&self, interval: Duration, timeout: Duration) -> Follower<'_> {
-        Follower::new(Box::new(self), interval, timeout)
-    }
-
-    /// Like [`Self::follow`], for a follower that keeps its client alive.
-    pub fn follow_shared(self: &Arc<Self>, interval: Duration, timeout: Duration) -> Follower<'static> {
-        Follower::new(Box::new(self.clone()), interval, timeout)
-    }
-
+impl<P: Platform> Wallet<P> {
     /// Returns `None` if `peer`, the only one of `session`, does not answer.
     async fn poll_peer(
         &self,
         peer: &PeerAddress,
-        session: &mut Session,
+        session: &mut P::Session,
+        interruption: &Flag,
         challenges: Vec<Challenge>,
     ) -> Option<Announcement> {
-        let mut queries =
-            Queries::new(self, session, Duration::MAX).with_state(&self.get_state_cache().lock().await.state);
+        let mut queries = Queries::new(self, session, Duration::MAX, interruption)
+            .with_state(&self.get_state_cache().lock().await.state);
         if queries.transport == Transport::Datagrams {
             queries.deadline = self.get_time() + SHORT_QUERY_TIMEOUT;
         }
@@ -111,12 +95,9 @@ impl Client {
     }
 }
 
-impl<'a> Follower<'a> {
-    fn new(
-        client: Box<dyn Deref<Target = Client> + Send + Sync + 'a>,
-        interval: Duration,
-        timeout: Duration,
-    ) -> Self {
+impl<P: Platform> Follower<P> {
+    /// Returns a follower that looks for a new tip every `interval`. `timeout` limits each sync.
+    pub fn new(client: Arc<Wallet<P>>, interval: Duration, timeout: Duration) -> Self {
         Self {
             known_sends: client.stage_update(|ledger| KnownStableSends::new(ledger)),
             client,
@@ -270,21 +251,16 @@ impl<'a> Follower<'a> {
     }
 
     async fn wait_for_next_sync(&mut self) {
-        let client: &Client = &self.client;
-        let sync_event = async {
-            tokio::select! {
-                biased;
-                () = client.sleep_until(self.next_sync_time) => {}
-                () = client.network_change.notified() => {}
-                () = self.watchlist.wait_for_new_payment() => {}
-            }
-        };
-        let poll_peers = async |mut interruption: watch::Receiver<bool>| {
+        let (client, interruption) = (&*self.client, Flag::default());
+        let sync_event = or(
+            client.sleep_until(self.next_sync_time),
+            or(client.network_change.wait_for_next(), self.watchlist.wait_for_new_payment()),
+        );
+        let poll_peers = async {
             loop {
-                tokio::select! {
-                    biased;
-                    _ = interruption.wait_for(|is_set| *is_set) => return None,
-                    () = client.sleep_until(self.next_poll_time) => {}
+                or(interruption.wait_until_set(), client.sleep_until(self.next_poll_time)).await;
+                if interruption.is_set() {
+                    return None;
                 }
                 self.next_poll_time = compute_poll_time(client, self.interval, self.busy_count);
                 let peer = self
@@ -292,8 +268,8 @@ impl<'a> Follower<'a> {
                     .choose(&mut create_generator())
                     .expect("a poll is scheduled only with peers");
                 let mut session = client.create_session(std::slice::from_ref(peer));
-                session.interruption = Some(interruption.clone());
-                let announcement = client.poll_peer(peer, &mut session, self.challenges.clone()).await;
+                let announcement =
+                    client.poll_peer(peer, &mut session, &interruption, self.challenges.clone()).await;
                 self.byte_count += session.count_bytes();
                 // Once the nodes are busy, an overload is the likelier cause of silence.
                 if announcement.as_ref().map_or(self.busy_count > 0, |announcement| announcement.is_busy) {
@@ -303,7 +279,7 @@ impl<'a> Follower<'a> {
                     self.next_poll_time = compute_wake_time(client, self.interval);
                 }
                 let Some(announcement) = announcement else {
-                    if *interruption.borrow() {
+                    if interruption.is_set() {
                         return None;
                     }
                     self.missed_poll_count = self.missed_poll_count.saturating_add(1);
@@ -321,7 +297,7 @@ impl<'a> Follower<'a> {
                 }
             }
         };
-        let announcement = run_interruptible(sync_event, poll_peers).await;
+        let announcement = interruption.set_on_event(sync_event, poll_peers).await;
         // A cancelled call leaves the announcement for the next one.
         self.announcement = announcement.or(self.announcement.take());
         self.next_sync_time = Duration::ZERO;

@@ -10,13 +10,12 @@ use std::{
 };
 
 use superblock_chain::Hash;
-use superblock_client_core::state::{SendLedger, TipNotice};
 use superblock_proof::Proof;
 
-use super::{context::Client, state_cache::OwnNotices};
-use crate::{Reorg, SyncReport};
+use super::{Platform, SyncReport, Wallet, state_cache::OwnNotices};
+use crate::state::{Reorg, SendLedger, TipNotice};
 
-impl Client {
+impl<P: Platform> Wallet<P> {
     /// Takes back the notices of a report that the app has not seen, so that the next calls of this client and of
     /// a new one repeat them. The bindings need this, because a cancellation can discard a finished call's result.
     #[doc(hidden)]
@@ -37,7 +36,7 @@ impl Client {
         self.own_notices.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Applies `update`, and blocks for a write if that changes anything. If the write fails, only this client sees
+    /// Applies `update`, and writes at once if that changes anything. If the write fails, only this client sees
     /// the change until its next write.
     pub(super) fn update_notices<R>(
         &self,
@@ -49,7 +48,7 @@ impl Client {
             (update(ledger), *ledger != old_ledger)
         });
         if has_changed {
-            let _ = self.update_sends_blocking(deadline, |_| ());
+            self.update_sends_now(deadline, |_| ());
         }
         result
     }

@@ -1,37 +1,22 @@
 //! Runs the core's queries on the sockets of a session.
 
-use std::{collections::BTreeSet, future::pending, pin::pin, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-use superblock_client_core::{
+use superblock_wire::{PeerAddress, PublicKey, Roles};
+
+use super::{Flag, NetworkMonitor, PeerSummary, Platform, Progress, Session, SyncReport, Wallet, draw_seed};
+use crate::{
+    TrafficBudget,
     peers::PeerMemory,
     query::{QueryHandler, QueryMachine, QueryOutcome, QueryPeers, QuerySetup, Rival, ScoreFetch, Suspended},
     state::State,
     sync::{PeerOutcome, PeerReport, SyncMachine, Transport},
 };
-use superblock_wire::{PeerAddress, PublicKey};
-use tokio::sync::watch;
 
-use super::context::Client;
-use crate::{PeerSummary, Progress, SyncReport, environment::draw_seed, io::Session};
-
-/// Runs the future of `start`, whose sessions take the given flag as their `interruption`, and sets that once `event` completes.
-/// Their machines then read the claims that wait in the sockets, which a cancellation would lose.
-pub(super) async fn run_interruptible<T>(
-    event: impl Future<Output = ()>,
-    start: impl AsyncFnOnce(watch::Receiver<bool>) -> T,
-) -> T {
-    let (sender, interruption) = watch::channel(false);
-    let future = pin!(start(interruption));
-    tokio::select! {
-        biased;
-        never = async { event.await; sender.send_replace(true); pending().await } => never,
-        output = future => output,
-    }
-}
-
-pub(super) struct Queries<'a> {
-    pub(super) client: &'a Client,
-    pub(super) session: &'a mut Session,
+pub(super) struct Queries<'a, P: Platform> {
+    pub(super) client: &'a Wallet<P>,
+    pub(super) session: &'a mut P::Session,
+    interruption: &'a Flag,
     /// The finished sync of `session`, which takes the claims in the answers.
     pub(super) sync: Option<&'a mut SyncMachine>,
     /// A clock reading.
@@ -48,17 +33,23 @@ pub(super) struct Queries<'a> {
     pub(super) slow_keys: BTreeSet<PublicKey>,
 }
 
-impl<'a> Queries<'a> {
-    pub(super) fn new(client: &'a Client, session: &'a mut Session, deadline: Duration) -> Self {
+impl<'a, P: Platform> Queries<'a, P> {
+    pub(super) fn new(
+        client: &'a Wallet<P>,
+        session: &'a mut P::Session,
+        deadline: Duration,
+        interruption: &'a Flag,
+    ) -> Self {
         Self {
             client,
             session,
+            interruption,
             sync: None,
             deadline,
             duration: Duration::ZERO,
             round_trip_count: 0,
             queued_duration: Duration::ZERO,
-            transport: client.options.environment.select_transport(client.options.sync.transport),
+            transport: client.platform.select_transport(client.options.sync.transport),
             progress: Progress::default(),
             slow_keys: BTreeSet::new(),
         }
@@ -100,7 +91,7 @@ impl<'a> Queries<'a> {
             candidates: self.session.list_candidates(),
             deadline: self.deadline.saturating_sub(start),
             transport: self.transport,
-            budget: self.session.budget.clone_at(start),
+            budget: self.session.get_budget().clone_at(start),
             seed: draw_seed(),
         };
         let monitor = self.session.create_monitor();
@@ -109,7 +100,7 @@ impl<'a> Queries<'a> {
             self.client.report_progress(Progress { expected_wait: Some(wait), ..self.progress });
         };
         let machine = QueryMachine::new(setup, handler, self.sync.as_deref_mut(), &on_wait);
-        let outcome = self.session.run_machine(machine, |_| ()).await?;
+        let outcome = self.session.run_machine(machine, self.interruption).await?;
         self.round_trip_count += outcome.round_trip_count;
         self.queued_duration += outcome.queued_duration;
         self.duration += self.client.get_time().saturating_sub(start);
@@ -124,9 +115,14 @@ fn find_rival(peer: &PeerSummary) -> Option<Rival> {
     Some((peer.tip?, fork.fork_point))
 }
 
-impl Client {
-    pub(super) fn create_session(&self, peers: &[PeerAddress]) -> Session {
-        Session::new(&self.network.consensus, peers, self.options.environment.clone())
+impl<P: Platform> Wallet<P> {
+    pub(super) fn create_session(&self, peers: &[PeerAddress]) -> P::Session {
+        self.platform.create_session(
+            &self.network.consensus,
+            peers,
+            &Roles::default(),
+            TrafficBudget::default(),
+        )
     }
 
     /// Asks the peers on lighter forks for their best arguments, and fills in each `fork.peer_score` of
@@ -137,7 +133,8 @@ impl Client {
         let (mut session, mut fetch) =
             (self.create_session(&addresses), ScoreFetch::new(&self.network.consensus, rivals));
         // The scores that arrived before a suspension remain true.
-        let _ = Queries::new(self, &mut session, Duration::MAX).run_handler(&mut fetch).await;
+        let _ =
+            Queries::new(self, &mut session, Duration::MAX, &Flag::default()).run_handler(&mut fetch).await;
         for peer in &mut report.peers {
             if let Some((rival, fork)) = find_rival(peer).zip(peer.fork.as_mut()) {
                 fork.peer_score = fetch.find_score(rival);

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use superblock_client_core::{
+use superblock_wire::datagram::DatagramReply;
+
+use super::{NetworkFailure, NetworkMonitor, Phase, Platform, Progress, Wallet};
+use crate::{
     query::QUERY_TIMEOUT,
     sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
 };
-
-use super::context::Client;
-use crate::{NetworkFailure, Phase, Progress, io::NetworkMonitor};
 
 /// Ends a sync whose list seems dead or superseded, so that the call has time left for a newer list.
 pub(super) struct ListFallback {
@@ -30,22 +30,26 @@ impl ListFallback {
 }
 
 /// Reports the progress of `machine` after each message, and ends it if the call has better use for the time.
-pub(super) struct ProgressMachine<'a> {
-    pub(super) client: &'a Client,
+pub(super) struct ProgressMachine<'a, P: Platform, M> {
+    pub(super) client: &'a Wallet<P>,
     pub(super) machine: &'a mut SyncMachine,
     pub(super) progress: &'a mut Progress,
-    pub(super) monitor: NetworkMonitor,
+    pub(super) monitor: M,
+    /// Whether any datagram has been answered, such as a probe.
+    pub(super) has_reply: &'a mut bool,
     pub(super) list_fallback: ListFallback,
     pub(super) silence_limit: Option<Duration>,
     /// The time of the last input.
     pub(super) now: Duration,
 }
 
-impl StateMachine for ProgressMachine<'_> {
+impl<P: Platform, M: NetworkMonitor> StateMachine for ProgressMachine<'_, P, M> {
     type Outcome = SyncOutcome;
 
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
         self.now = now;
+        *self.has_reply = *self.has_reply
+            || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
         let byte_count = match input {
             Input::Datagram(bytes) | Input::Message(_, bytes) => bytes.len(),
             _ => 0,

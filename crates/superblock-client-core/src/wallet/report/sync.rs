@@ -5,16 +5,13 @@ use std::time::Duration;
 use rand::Rng;
 use serde::{Serialize, Serializer};
 use superblock_chain::BlockReference;
-use superblock_client_core::{
-    serialize_fields,
-    state::{Reorg, SentPayment},
-    sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, SyncOutcome, UndecidedReason},
-};
 use superblock_wire::{PeerAddress, PublicKey};
 
 use crate::{
-    environment::create_generator,
-    io::{NetworkFailure, Session},
+    serialize_fields,
+    state::{Reorg, SentPayment},
+    sync::{Endpoint, ForkReport, PeerOutcome, PeerReport, SyncOutcome, UndecidedReason},
+    wallet::{NetworkMonitor, Session, create_generator},
 };
 
 /// Returns the delay after a failure for which no sync has chosen one. It is random, so that phones that
@@ -64,6 +61,30 @@ pub enum Carrier {
     Proxy,
 }
 
+/// The likely cause of a call in which no peer answered. It is a hint for the user: nothing proves it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each message documents its variant")]
+pub enum NetworkFailure {
+    #[error("no host could be reached: the device seems to be offline")]
+    NoNetwork,
+    #[error("another host answered in place of the peers: the network may need a sign-in")]
+    CaptivePortal,
+    #[error("the proxy is not running or opens no connection")]
+    ProxyUnreachable,
+}
+
+impl NetworkFailure {
+    /// Returns the stable, machine-readable name.
+    pub fn get_code(&self) -> &'static str {
+        match self {
+            Self::NoNetwork => "no_network",
+            Self::CaptivePortal => "captive_portal",
+            Self::ProxyUnreachable => "proxy_unreachable",
+        }
+    }
+}
+
 /// One contacted peer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct PeerSummary {
@@ -84,7 +105,7 @@ pub struct PeerSummary {
 }
 
 impl PeerSummary {
-    pub(crate) fn new(report: &PeerReport, session: &Session) -> Self {
+    pub(crate) fn new(report: &PeerReport, session: &impl Session) -> Self {
         let PeerReport { peer, replica, tip, outcome, fork, sample_count, header_count, .. } = *report;
         let peer = session.get_address(Endpoint { peer, replica }).clone();
         Self { peer, outcome, tip, cause: report.cause.clone(), fork, sample_count, header_count }
@@ -161,7 +182,12 @@ impl SyncReport {
     }
 
     /// Takes the peers and costs of a sync that ran on `session` for `duration`.
-    pub(crate) fn record_outcome(&mut self, outcome: &SyncOutcome, session: &Session, duration: Duration) {
+    pub(crate) fn record_outcome(
+        &mut self,
+        outcome: &SyncOutcome,
+        session: &impl Session,
+        duration: Duration,
+    ) {
         self.is_attested = outcome.is_attested;
         self.excluded_peers = outcome.excluded_peers.iter().map(|peer| session.get_key(*peer)).collect();
         self.excluded_peers.sort_unstable();
@@ -182,8 +208,7 @@ impl SyncReport {
         match self.count_answered_peers() {
             0 => self.network_failure = session.create_monitor().diagnose_network(duration),
             _ if outcome.has_datagram_answer => self.carrier = Some(Carrier::Udp),
-            _ if session.has_proxy() => self.carrier = Some(Carrier::Proxy),
-            _ => self.carrier = Some(Carrier::Tcp),
+            _ => self.carrier = Some(session.get_stream_carrier()),
         }
         // A portal ends a sync by shortening its deadline.
         if self.network_failure == Some(NetworkFailure::CaptivePortal)

@@ -1,26 +1,21 @@
 //! Sending a transaction. It needs no sync.
 
-use std::{convert::Infallible, future::pending, time::Duration};
+use std::{future::pending, time::Duration};
 
+use futures_lite::future::{or, zip};
 use superblock_chain::{Hash, Transaction};
-use superblock_client_core::{
+use superblock_wire::{PeerList, Roles};
+
+use super::{
+    ClientError, Flag, NetworkMonitor, Platform, Refusal, SendReport, Session, Wallet,
+    call::MAXIMUM_SUSPENSION_RESTARTS, create_generator, queries::Queries, report::draw_retry_delay,
+};
+use crate::{
     TrafficBudget,
     peers::draw_peers,
     query::{Offer, OfferRun, QUERY_TIMEOUT, Suspended, UploadPermission},
-    state::{ListPublisher, Sends, State},
-    sync::Endpoint,
-};
-use superblock_wire::PeerList;
-use tokio::sync::oneshot::{self, error::TryRecvError};
-
-use super::{
-    call::MAXIMUM_SUSPENSION_RESTARTS,
-    context::Client,
-    queries::{Queries, run_interruptible},
-};
-use crate::{
-    ClientError, Refusal, SendReport, SendStatus, UndecidedReason, environment::create_generator,
-    report::draw_retry_delay,
+    state::{ListPublisher, SendStatus, Sends, State},
+    sync::{Endpoint, UndecidedReason},
 };
 
 /// The optional settings of one send. Fields are added over time, so end each literal with `..SendOptions::default()`.
@@ -46,7 +41,7 @@ pub fn compute_transaction_id(bytes: &[u8]) -> Hash {
     Transaction(bytes.to_vec()).compute_id()
 }
 
-impl Client {
+impl<P: Platform> Wallet<P> {
     /// Stores the transaction with `bytes`, and offers it to 8 random peers, and to further ones until more
     /// than half of that number accept it. Sending the same bytes again is safe.
     ///
@@ -77,29 +72,26 @@ impl Client {
         // `None` if no write was attempted.
         let write_result = if is_first_attempt {
             // A transaction that is `NotSent` is never in the state, so no other process and no backup can resend it.
-            let mut guard = CancellationGuard(Some(|| drop(self.update_sends_blocking(deadline, &store))));
-            let ((request_sender, storage_request), (permit, mut storage_end)) =
-                (oneshot::channel(), oneshot::channel::<Infallible>());
-            let mut request_sender = Some(request_sender);
-            // Dropping this ends an unused `storage_request`.
-            let request_permission = move |ids: &[Hash]| {
-                request_sender.take().map(|sender| sender.send(()));
-                match storage_end.try_recv() {
-                    Err(TryRecvError::Empty) => UploadPermission::Pending,
-                    _ => self.check_upload(ids),
-                }
+            let mut guard = CancellationGuard(Some(|| self.update_sends_now(deadline, store.clone())));
+            let [write_request, write_end, delivery_end] = [(); 3].map(|()| Flag::default());
+            let request_permission = |ids: &[Hash]| {
+                write_request.set();
+                if write_end.is_set() { self.check_upload(ids) } else { UploadPermission::Pending }
             };
             let delivery = async {
                 self.deliver_offer(&mut offer, request_permission, &mut report, start, timeout).await;
+                delivery_end.set();
                 offer.is_transmitted
             };
             let write = async {
-                let (request, _permit) = (storage_request.await, permit);
+                or(write_request.wait_until_set(), delivery_end.wait_until_set()).await;
                 guard.0 = None;
-                request.ok()?;
-                Some(self.update_sends(deadline, store.clone()).await.flatten())
+                write_request.is_set().then_some(())?;
+                let result = self.update_sends(deadline, store.clone()).await.flatten();
+                write_end.set();
+                Some(result)
             };
-            match tokio::join!(delivery, write) {
+            match zip(delivery, write).await {
                 (false, Some(Err(error))) if self.is_absent(id) => return Err(error),
                 (_, write_result) => write_result,
             }
@@ -162,10 +154,15 @@ impl Client {
         let (mut deadline, mut restart_count) = (start.saturating_add(timeout), 0);
         let budget = TrafficBudget::new(self.tickets.clone());
         let session = loop {
-            let mut session = self.create_session(&drawn);
-            session.budget = budget.clone();
+            let mut session = self.platform.create_session(
+                &self.network.consensus,
+                &drawn,
+                &Roles::default(),
+                budget.clone(),
+            );
+            let interruption = Flag::default();
             let (monitor, portal_probe) = (session.create_monitor(), session.probe_portal());
-            let mut queries = Queries::new(self, &mut session, deadline).with_state(&state);
+            let mut queries = Queries::new(self, &mut session, deadline, &interruption).with_state(&state);
             let mut peers = queries.select_peers(&[], &state.peer_memory);
             // Delisted peers keep their indexes, under which `offer` has their receipts.
             peers
@@ -173,22 +170,22 @@ impl Client {
                 .retain(|peer| list.peers.iter().any(|listed| listed.key == queries.session.get_key(*peer)));
             let list_fallback = async {
                 self.sleep_until(deadline - QUERY_TIMEOUT.min(timeout / 4)).await;
-                if monitor.has_answer() {
+                if !has_other_peers || monitor.has_answer() {
                     pending().await
                 }
             };
-            let run_offer = async |interruption| {
-                queries.session.interruption = Some(interruption);
+            let run_offer = async {
                 let mut run = OfferRun::new(offer, &peers, &mut request_permission);
-                tokio::select! {
-                    biased;
-                    result = queries.run_handler(&mut run) => result.map(|outcome| outcome.retry_after),
-                    never = portal_probe => match never {},
-                    () = monitor.wait_for_failure() => Ok(None),
-                    () = list_fallback, if has_other_peers => Ok(None),
-                }
+                queries.run_handler(&mut run).await.map(|outcome| outcome.retry_after)
             };
-            let result = run_interruptible(self.network_change.notified(), run_offer).await;
+            let abort_offer = async {
+                or(async { match portal_probe.await {} }, or(monitor.wait_for_failure(), list_fallback))
+                    .await;
+                Ok(None)
+            };
+            let result = interruption
+                .set_on_event(self.network_change.wait_for_next(), or(run_offer, abort_offer))
+                .await;
             report.queued_duration += queries.queued_duration;
             if !queries.slow_keys.is_empty() {
                 self.save_changes(deadline, move |state| queries.record_slow_peers(&mut state.peer_memory))
@@ -197,7 +194,7 @@ impl Client {
             report.byte_count += session.count_bytes();
             let group_size = self.options.sync.peer_count.min(session.list_candidates().len());
             match result {
-                Err(Suspended) if !session.has_been_suspended => {}
+                Err(Suspended) if !session.has_been_suspended() => {}
                 Err(Suspended) if restart_count < MAXIMUM_SUSPENSION_RESTARTS => {
                     restart_count += 1;
                     deadline = self.renew_deadline(deadline, timeout);
@@ -239,13 +236,10 @@ impl Client {
     /// updated app can ship the only live ones. Returns the bytes that this took.
     async fn fetch_shipped_list(&self, state: &mut State, list: &PeerList, deadline: Duration) -> u64 {
         let mut session = self.create_session(&[]);
-        let (base, monitor) = (state.clone(), session.create_monitor());
-        let mut queries = Queries::new(self, &mut session, deadline);
+        let (base, monitor, interruption) = (state.clone(), session.create_monitor(), Flag::default());
+        let mut queries = Queries::new(self, &mut session, deadline, &interruption);
         let trigger = queries.draw_shipped_sources(list, &[]);
-        tokio::select! {
-            _ = queries.update_list(state, trigger) => {}
-            () = monitor.wait_for_failure() => {}
-        }
+        or(async { _ = queries.update_list(state, trigger).await }, monitor.wait_for_failure()).await;
         let publisher = ListPublisher::from_network(&self.network);
         self.save_changes(deadline, |current| current.merge_changes(&base, state, publisher)).await;
         session.count_bytes()
@@ -253,8 +247,8 @@ impl Client {
 
     /// Waits for a running call only if there is no state file.
     async fn read_state(&self, timeout: Duration) -> State {
-        if let Some(state_file) = &self.state_file {
-            return state_file.read_latest_state();
+        if let Some(store) = &self.store {
+            return store.read_latest_state();
         }
         self.lock_state_cache(timeout / 2)
             .await
@@ -264,8 +258,8 @@ impl Client {
 
     /// Does nothing during another call, and ignores errors: the next send then learns the same again.
     async fn save_changes(&self, deadline: Duration, change: impl FnOnce(&mut State)) {
-        if let Ok(mut state_cache) = self.get_state_cache().try_lock()
-            && state_cache.load_state(self.state_file.as_deref()).is_ok()
+        if let Some(mut state_cache) = self.get_state_cache().try_lock()
+            && state_cache.load_state(self.store.as_deref()).is_ok()
         {
             change(&mut state_cache.state);
             let _ = self.save_state(&mut state_cache, deadline).await;

@@ -1,0 +1,96 @@
+//! Reads and changes the state, in its file or in memory.
+
+use std::{
+    io,
+    sync::{Arc, PoisonError},
+    time::Duration,
+};
+
+use super::{ClientError, DeadlineCheck, Platform, Wallet, state_cache::StateCache};
+use crate::state::{SendLedger, Sends};
+
+/// A call with a strict timeout waits at least so long for other writers.
+const MINIMUM_WRITE_WAIT: Duration = Duration::from_millis(250);
+
+impl<P: Platform> Wallet<P> {
+    /// Fails while the state file is corrupt.
+    pub(super) fn read_ledger(&self) -> Result<SendLedger, ClientError> {
+        match &self.store {
+            Some(store) => store.read_ledger(),
+            None => Ok(self.stage_update(|ledger| ledger.clone())),
+        }
+    }
+
+    /// Applies `update` in memory, whether or not the state file is usable. The next write stores the change.
+    pub(super) fn stage_update<R>(&self, update: impl FnOnce(&mut SendLedger) -> R) -> R {
+        match &self.store {
+            Some(store) => store.stage_update(update),
+            None => update(&mut self.unsaved_sends.lock().unwrap_or_else(PoisonError::into_inner)),
+        }
+    }
+
+    /// Limits the wait of a write for others, in a call that ends at the clock reading `deadline`.
+    fn create_deadline_check(&self, deadline: Duration) -> DeadlineCheck {
+        let (platform, is_strict) = (self.platform.clone(), self.options.is_timeout_strict);
+        let deadline = deadline.max(self.get_time() + MINIMUM_WRITE_WAIT);
+        Arc::new(move || match is_strict && platform.get_time() >= deadline {
+            true => Err(io::Error::new(
+                io::ErrorKind::TimedOut,
+                "other writes have used up the call's strict timeout",
+            )),
+            false => Ok(()),
+        })
+    }
+
+    /// Applies `update` atomically and durably, even if the call is cancelled. It does not wait for a running call.
+    pub(super) async fn update_sends<R: Send + 'static>(
+        &self,
+        deadline: Duration,
+        update: impl Fn(&mut Sends) -> R + Send + 'static,
+    ) -> Result<R, ClientError> {
+        match &self.store {
+            Some(store) => {
+                store
+                    .run_write(self.create_deadline_check(deadline), move |_, ledger| {
+                        update(&mut ledger.sends)
+                    })
+                    .await
+            }
+            None => Ok(self.stage_update(|ledger| update(&mut ledger.sends))),
+        }
+    }
+
+    /// Like [`Self::update_sends`], for a caller that cannot await, and ignores errors.
+    pub(super) fn update_sends_now<R>(
+        &self,
+        deadline: Duration,
+        update: impl Fn(&mut Sends) -> R + Send + 'static,
+    ) {
+        match &self.store {
+            Some(store) => store.run_write_now(self.create_deadline_check(deadline), move |_, ledger| {
+                _ = update(&mut ledger.sends)
+            }),
+            None => _ = self.stage_update(|ledger| update(&mut ledger.sends)),
+        }
+    }
+
+    pub(super) fn needs_save(&self, state_cache: &StateCache) -> bool {
+        let has_new_state = state_cache.file_state.as_ref() != Some(&state_cache.state);
+        self.store.as_ref().is_some_and(|store| has_new_state || store.has_unsaved_changes())
+    }
+
+    pub(super) async fn save_state(
+        &self,
+        state_cache: &mut StateCache,
+        deadline: Duration,
+    ) -> Result<(), String> {
+        let Some(store) = self.store.as_ref().filter(|_| self.needs_save(state_cache)) else {
+            return Ok(());
+        };
+        let (state, base) = (state_cache.state.clone(), state_cache.file_state.clone().unwrap_or_default());
+        let write = store.save_state(state, base, self.create_deadline_check(deadline));
+        state_cache.state = write.await.map_err(|error| error.to_string())?;
+        state_cache.file_state = Some(state_cache.state.clone());
+        Ok(())
+    }
+}
