@@ -95,7 +95,7 @@ fn add_datagram_seeds(add_seed: AddSeed) {
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: None },
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: Some(range) },
         DatagramRequest::Data { tag, tip: [0; 20], range, cookie: Default::default() },
-        DatagramRequest::Hello { tag, nonce: [0; 16], wait_limit_ms: Some(500) },
+        DatagramRequest::Hello { tag, nonce: [0; 16], wait_limit_ms: Some(500), attest: None },
         DatagramRequest::Attestation { tag, nonce: NONCE },
         DatagramRequest::Complaint { tag, complaint: create_complaint(Some(5)).into() },
     ];

@@ -202,7 +202,9 @@ impl SimulatedPeer {
     /// It says "unavailable" without the waits of a later [`Self::delay_messages`].
     pub fn withhold_datagram_data(self) -> Self {
         self.alter_datagrams(|_, request, actions| match request {
-            DatagramRequest::Relay { .. } | DatagramRequest::Attest { .. } => actions,
+            DatagramRequest::Relay { .. }
+            | DatagramRequest::Attest { .. }
+            | DatagramRequest::Hello { .. } => actions,
             _ => remove_datagram_data(actions),
         })
     }

@@ -463,10 +463,9 @@ impl Network<'_> {
                 claim,
                 details: Some(details),
             });
-        } else if let datagram @ (DatagramRequest::Relay { tag, .. } | DatagramRequest::Attest { tag, .. }) =
-            &record.datagrams[request_index].1
-            && let Some(DatagramReply::Data { tag: reply_tag, chunk }) = reply
-            && reply_tag == *tag
+        } else if let (Some(DatagramReply::Data { tag, chunk }), (_, datagram)) =
+            (reply, &record.datagrams[request_index])
+            && tag == datagram.get_tag()
             && let Some(request) = find_relay_datagram(datagram)
         {
             self.relays.record_chunk(&mut self.records, self.now, &request, chunk);

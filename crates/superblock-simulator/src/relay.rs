@@ -55,7 +55,9 @@ pub(super) fn find_relay_request(message: &Request) -> Option<(Subject, RelayReq
 pub(super) fn find_relay_datagram(datagram: &DatagramRequest) -> Option<(Subject, RelayRequest)> {
     match datagram {
         DatagramRequest::Relay { request, .. } => Some((Subject::Claim, request.clone())),
-        DatagramRequest::Attest { request, .. } => Some((Subject::Attestation, request.clone())),
+        DatagramRequest::Attest { request, .. } | DatagramRequest::Hello { attest: Some(request), .. } => {
+            Some((Subject::Attestation, request.clone()))
+        }
         _ => None,
     }
 }

@@ -155,6 +155,17 @@ impl Verifier {
         self.evidence.exclude_marked_peers();
     }
 
+    /// Ends the exclusions, and draws the excluded peers that precede a drawn one. Returns whether any peer was excluded.
+    pub fn include_marked_peers(&mut self) -> bool {
+        let peers = &mut self.evidence.peers;
+        let end_index = peers.iter().rposition(|peer| peer.is_drawn).unwrap_or(0);
+        let draw_count = peers[..end_index].iter().filter(|peer| peer.is_excluded).count();
+        let has_exclusion = peers.iter().any(|peer| peer.is_excluded);
+        peers.iter_mut().for_each(|peer| peer.is_excluded = false);
+        (0..draw_count).for_each(|_| _ = self.draw_peer());
+        has_exclusion
+    }
+
     /// Returns what the sync has learned.
     pub fn evidence(&self) -> &Evidence {
         &self.evidence

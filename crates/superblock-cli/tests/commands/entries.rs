@@ -70,7 +70,8 @@ fn a_terminating_machine_is_unready_and_serves_only_the_admitted_wallet() {
         let length = socket.recv(&mut buffer).unwrap();
         DatagramReply::decode(&buffer[..length]).unwrap()
     };
-    let hello = DatagramRequest::Hello { tag: Tag::default(), nonce: [0; 16], wait_limit_ms: None };
+    let hello =
+        DatagramRequest::Hello { tag: Tag::default(), nonce: [0; 16], wait_limit_ms: None, attest: None };
     let DatagramReply::Hello { status, .. } = exchange_request(&hello) else {
         panic!("expected a hello reply")
     };

@@ -10,6 +10,7 @@ use superblock_wire::{
         has_overload_mark,
     },
     message::shorten_hash,
+    relay::RelayRequest,
 };
 
 use super::{Action, Carrier, Entry, Greeting, Part, PlainRequest, Protocol, RequestTable, body::Insertion};
@@ -19,16 +20,17 @@ use super::{Action, Carrier, Entry, Greeting, Part, PlainRequest, Protocol, Requ
 const FULL_FLIGHT_COUNT: u32 = 1;
 
 /// What a datagram asks for.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 enum Subject {
     Claim,
-    Hello,
+    /// With its link time, and its request for attestations.
+    Hello(Duration, Option<RelayRequest>),
     /// The part with this index.
     Part(usize),
 }
 
 /// A datagram that can still be answered.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct SentDatagram {
     tag: Tag,
     id: RequestId,
@@ -56,7 +58,12 @@ impl RequestTable {
     }
 
     /// Sends one datagram for each unanswered part, or the request for a claim and its cookie.
-    pub(super) fn send_flight(&mut self, timeouts: &mut Timeouts, id: RequestId) {
+    pub(super) fn send_flight(
+        &mut self,
+        timeouts: &mut Timeouts,
+        id: RequestId,
+        attachment: Option<RelayRequest>,
+    ) {
         let timeout = self.get_retransmission_timeout();
         let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
         let (endpoint, run_time, round_trip_count) =
@@ -105,10 +112,13 @@ impl RequestTable {
                     send_datagram(Subject::Claim, &|tag| DatagramRequest::Claim { tag, nonce, stripe: None })
                 }
                 // Release 0.4.0 answers with a claim. For a constant nonce that is no claim of this sync.
-                None => send_datagram(Subject::Hello, &|tag| DatagramRequest::Hello {
-                    tag,
-                    nonce: Nonce::default(),
-                    wait_limit_ms,
+                None => send_datagram(Subject::Hello(entry.flight_at, attachment.clone()), &|tag| {
+                    DatagramRequest::Hello {
+                        tag,
+                        nonce: Nonce::default(),
+                        wait_limit_ms,
+                        attest: attachment.clone(),
+                    }
                 }),
             };
         };
@@ -168,10 +178,10 @@ impl RequestTable {
     ) -> Option<()> {
         let tag = reply.get_tag();
         let index = self.sent_datagrams.iter().rposition(|sent| sent.tag == tag)?;
-        let sent = self.sent_datagrams[index];
+        let sent = self.sent_datagrams[index].clone();
         self.sent_datagrams[index].has_reply = true;
         let (endpoint, now) = (sent.endpoint, protocol.timeouts_mut().clock().elapsed());
-        match (reply, sent.subject) {
+        match (reply, sent.subject.clone()) {
             (DatagramReply::Claim { signed, cookie, .. }, Subject::Claim) => {
                 if !protocol.accept_claim(sent.id, &signed) {
                     self.entries.get_mut(&sent.id)?.has_datagram_failure = true;
@@ -179,7 +189,7 @@ impl RequestTable {
                 }
                 self.record_claim_cookie(endpoint, cookie, has_mark, now);
             }
-            (DatagramReply::Claim { signed, cookie, .. }, Subject::Hello) => {
+            (DatagramReply::Claim { signed, cookie, .. }, Subject::Hello(..)) => {
                 let (claim, details) = signed.get_unverified_claim();
                 self.record_claim_cookie(endpoint, cookie, has_mark, now);
                 self.machines.entry(endpoint).or_default().greeting = Some(Greeting {
@@ -188,12 +198,22 @@ impl RequestTable {
                     is_catching_up: !claim.is_ready,
                 });
             }
-            (DatagramReply::Hello { status, .. }, Subject::Hello) => {
+            (DatagramReply::Hello { status, .. }, Subject::Hello(sent_at, attachment)) => {
                 let had_cookie = self.has_cookie(endpoint);
                 self.record_status(protocol.timeouts_mut(), endpoint, &status);
                 // Without a cookie, a released request would repeat its hello once per round trip.
                 if !had_cookie && self.has_cookie(endpoint) {
                     self.release_data_requests(endpoint);
+                }
+                if let Some(request) = attachment.filter(|_| status.is_attesting) {
+                    let id = self.insert_attachment(
+                        protocol.timeouts_mut(),
+                        endpoint,
+                        request,
+                        Carrier::Datagram,
+                        sent_at,
+                    );
+                    self.sent_datagrams.push(SentDatagram { id, subject: Subject::Part(0), ..sent.clone() });
                 }
             }
             (DatagramReply::Data { chunk, .. }, Subject::Part(part_index)) => {

@@ -57,6 +57,11 @@ pub(crate) trait Protocol {
     /// Takes the next response of that attempt, which Noise has authenticated.
     fn accept_message(&mut self, id: RequestId, message: &[u8]);
 
+    /// Returns the request for attestations that the next hello carries.
+    fn create_hello_attachment(&mut self) -> Option<RelayRequest> {
+        None
+    }
+
     /// Takes a claim for the nonce of `id`, which may have ended. Returns whether it is valid.
     fn accept_claim(&mut self, _id: RequestId, _signed: &SignedClaim) -> bool {
         false
@@ -197,6 +202,8 @@ pub(crate) struct RequestTable {
     keys: Vec<(PublicKey, usize)>,
     machines: BTreeMap<Endpoint, Machine>,
     plain_replies: BTreeMap<RequestId, (Carrier, Vec<u8>)>,
+    /// The requests for attestations that machines have accepted with a hello, until the caller takes them.
+    accepted_attachments: Vec<(RequestId, Endpoint, Nonce)>,
     /// Whether a request other than a [`PlainRequest`] has been opened.
     has_timed_request: bool,
     /// The datagrams and the attempts that have had a valid reply, other than a ticket.
@@ -239,6 +246,7 @@ impl RequestTable {
             keys: nodes.into_iter().map(|node| (node.key, node.replica_count)).collect(),
             machines: BTreeMap::new(),
             plain_replies: BTreeMap::new(),
+            accepted_attachments: Vec::new(),
             has_timed_request: false,
             answer_count: 0,
             has_fallback_answer: false,
@@ -421,8 +429,9 @@ impl RequestTable {
                 if !entry.can_repeat() || self.get_due_time(protocol.timeouts_mut(), id).is_some() => {}
             (Some(entry), Carrier::Datagram) if entry.uses_datagrams || self.may_be_offline(entry) => {
                 let traffic = Traffic::from_datagrams(self.count_flight_datagrams(entry));
+                let attachment = entry.create_attachment(protocol);
                 if self.deduct_traffic(allowance, traffic) {
-                    self.send_flight(protocol.timeouts_mut(), id);
+                    self.send_flight(protocol.timeouts_mut(), id, attachment);
                     protocol.timeouts_mut().record_datagram(id);
                 }
             }

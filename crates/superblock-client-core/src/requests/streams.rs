@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_verifier::{ConnectionFailure, RequestId, Timeouts};
 
-use superblock_wire::{Response, StreamHello, decode};
+use superblock_wire::{Response, StreamHello, decode, relay::RelayRequest};
 
 use super::{
     Action, Allowance, Carrier, ConnectionId, Entry, Protocol, RequestTable, Traffic,
@@ -27,6 +27,8 @@ pub(super) struct Connection {
     active_at: Duration,
     /// Whether its next message answers a [`StreamHello`].
     awaits_hello: bool,
+    /// The request for attestations whose answer follows that.
+    attachment: Option<RelayRequest>,
     /// The run time of its connect, until its first message.
     opened_at: Option<Duration>,
     /// The number of round trips that its next message completes.
@@ -60,8 +62,9 @@ impl RequestTable {
         let entry = &self.entries[&id];
         let is_new_connection = !self.has_idle_connection(entry.endpoint);
         let hello = StreamHello { cookie: self.get_machine(entry.endpoint).get_cookie() };
+        let attachment = entry.create_attachment(protocol);
         let mut messages = match &entry.plain {
-            Some(plain) => Vec::from_iter(plain.encode_message(hello)),
+            Some(plain) => Vec::from_iter(plain.encode_message(hello, attachment.clone())),
             None => protocol.start_attempt(id, is_new_connection),
         };
         let Some(first) = messages.first_mut() else { return };
@@ -95,6 +98,7 @@ impl RequestTable {
             is_connected: idle.is_some(),
             active_at: now,
             awaits_hello,
+            attachment,
             opened_at: idle.is_none().then(|| protocol.timeouts_mut().clock().run_time()),
             round_trip_count: self.round_trip_count + 1 + usize::from(idle.is_none()),
             unconfirmed_byte_count: 0,
@@ -192,7 +196,7 @@ impl RequestTable {
         };
         (state.unconfirmed_byte_count, state.unconfirmed_read_count) = (0, 0);
         state.active_at = protocol.timeouts_mut().clock().now();
-        let awaits_hello = std::mem::take(&mut state.awaits_hello);
+        let (awaits_hello, attachment) = (std::mem::take(&mut state.awaits_hello), state.attachment.take());
         let (opened_at, round_trip_count) = (state.opened_at.take(), state.round_trip_count);
         self.round_trip_count = self.round_trip_count.max(round_trip_count);
         if let Some(opened_at) = opened_at {
@@ -229,7 +233,13 @@ impl RequestTable {
         if is_hello {
             timeouts.record_answer(id);
         }
-        if if is_plain { !timeouts.is_open(id) } else { protocol.get_read_limit(id) == 0 } {
+        if let Some(request) = attachment {
+            let (connection, now) =
+                (self.end_attempt(connection).map(|(_, state)| state), timeouts.clock().now());
+            let id = self.insert_attachment(timeouts, endpoint, request, Carrier::Stream, now);
+            self.entries.entry(id).and_modify(|entry| entry.connection = connection);
+            self.answer_count += 1 + u32::from(is_fallback);
+        } else if if is_plain { !timeouts.is_open(id) } else { protocol.get_read_limit(id) == 0 } {
             // The second count refunds the tokens for the second carrier.
             self.answer_count += 1 + u32::from(is_fallback);
             // Behind a load balancer, the newest connection is the one most likely to serve the newest claim.

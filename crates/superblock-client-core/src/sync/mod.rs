@@ -272,7 +272,7 @@ impl SyncMachine {
         })
     }
 
-    /// Returns the machines to ask for a list, each with the version that a majority of the monitors has, or without monitors the entry, if the sync has ended
+    /// Returns the machines to ask for a list, each with the version that a majority of the monitors has, or else an entry, if the sync has ended
     /// before its draw for that.
     pub fn list_newer_sources(&self) -> &[(Endpoint, u64)] {
         &self.newer_sources

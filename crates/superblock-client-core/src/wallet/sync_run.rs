@@ -143,7 +143,7 @@ impl<P: Platform> Wallet<P> {
                 .await;
         if let sources @ [entry, ..] = machine.list_newer_sources() {
             context.has_requested_list = true;
-            let trigger = if list.roles.monitors.is_empty() {
+            let trigger = if !machine.evidence().is_attested() {
                 let peers = (0..candidates.len()).take(self.options.sync.peer_count);
                 let machines = peers.map(|peer| Endpoint { peer, replica: 0 }).collect();
                 ListTrigger::Hello(*entry, machines, self.options.sync.claim_timeout.min(timeout / 4))

@@ -47,6 +47,30 @@ async fn list_that_the_monitors_name_is_fetched_before_the_draw() {
     }
 }
 
+/// The wallet has no monitors, or they are gone. Over TCP it may use a proxy.
+#[tokio::test(start_paused = true)]
+async fn list_that_an_entry_names_is_fetched_before_an_unattested_draw() {
+    for (build_options, has_monitors) in
+        TRANSPORTS.into_iter().flat_map(|build| [(build, false), (build, true)])
+    {
+        let mut network = create_network();
+        network.get_monitors().iter().for_each(|monitor| monitor.set_behavior(|_| Reaction::Ignore));
+        if !has_monitors {
+            network.network_file.roles = Roles::default();
+        }
+        publish_list(&network, &sign_list(&network, 5, 8..16, Roles::default()));
+        let client =
+            superblock_client::Client::new(network.network_file.clone(), None, build_options(&network))
+                .unwrap();
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert!(report.result.is_ok() && report.list_version == 5, "{report:?}");
+        assert!(
+            report.peers.iter().all(|peer| network.network_file.peers[8..].contains(&peer.peer)),
+            "{report:?}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn list_that_nobody_delivers_prevents_no_sync() {
     let network = create_network();

@@ -76,16 +76,22 @@ fn create_forked_network() -> TestNetwork {
 }
 
 #[tokio::test(start_paused = true)]
-async fn attested_sync_takes_three_round_trips_and_asks_one_entry() {
+async fn attested_sync_takes_two_round_trips_and_asks_one_entry() {
     let network = create_network(24);
     let report = run_sync(&network, network.build_options()).await;
     assert_main_tip(&report, TIP_HEIGHT);
     assert!(report.is_attested);
-    assert_eq!((report.peers.len(), report.round_trip_count, network.count_connections()), (8, 3, 0));
-    assert!(report.elapsed < 4 * ROUND_TRIP, "{report:?}");
+    assert_eq!((report.peers.len(), report.round_trip_count, network.count_connections()), (8, 2, 0));
+    assert!(report.elapsed < 3 * ROUND_TRIP, "{report:?}");
     let datagrams = network.list_datagrams();
     assert_eq!(
-        datagrams.iter().filter(|request| matches!(request, DatagramRequest::Attest { .. })).count(),
+        datagrams
+            .iter()
+            .filter(|request| matches!(
+                request,
+                DatagramRequest::Attest { .. } | DatagramRequest::Hello { .. }
+            ))
+            .count(),
         1
     );
     assert!(network.get_monitors().iter().all(|monitor| monitor.datagrams.lock().unwrap().is_empty()));

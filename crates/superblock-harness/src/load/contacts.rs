@@ -173,12 +173,13 @@ impl ObservedSocket {
             .rfind(|sent| sent.request.get_tag() == tag && sent.peer.to_socket_address() == Some(source))?;
         if let (
             DatagramRequest::Attest { request: relay_request, .. }
+            | DatagramRequest::Hello { attest: Some(relay_request), .. }
             | DatagramRequest::Relay { request: relay_request, .. },
             DatagramReply::Data { chunk, .. },
         ) = (request, &reply)
         {
             let bytes = add_relay_chunk(&mut self.relay_chunks, relay_request.nonce, chunk.clone())?;
-            if matches!(request, DatagramRequest::Attest { .. }) {
+            if !matches!(request, DatagramRequest::Relay { .. }) {
                 self.traffic.add_attestations(relay_request, &decode(&bytes).ok()?);
             } else {
                 let request_us = self.find_request_time(&relay_request.nonce)?;

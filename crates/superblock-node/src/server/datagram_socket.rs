@@ -108,6 +108,8 @@ pub(super) struct ReplyPath {
     pub is_monitor: bool,
     /// The reply to a request that the gate has deferred.
     pub ticket: Option<Ticket>,
+    /// Whether a relay's reply answers a hello, which has no cookie.
+    pub is_unverified: bool,
 }
 
 impl ReplyPath {
@@ -117,7 +119,14 @@ impl ReplyPath {
     }
 
     pub(super) fn new(client: SocketAddr, local_ip: Option<IpAddr>) -> Self {
-        Self { client, local_ip, accepts_overload_mark: false, is_monitor: false, ticket: None }
+        Self {
+            client,
+            local_ip,
+            accepts_overload_mark: false,
+            is_monitor: false,
+            ticket: None,
+            is_unverified: false,
+        }
     }
 }
 

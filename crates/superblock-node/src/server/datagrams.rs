@@ -12,7 +12,8 @@ use superblock_wire::{
     EntryStatus, Request, Ticket,
     datagram::{
         DatagramReply, DatagramRequest, DatagramResponder, LOSS_BIT, MAXIMUM_BODY_LENGTH,
-        MAXIMUM_DATAGRAM_SIZE, PeerRequest, Subject, is_query_request, set_overload_mark, split_body,
+        MAXIMUM_DATAGRAM_SIZE, PeerRequest, Subject, build_single_reply, is_query_request, set_overload_mark,
+        split_body,
     },
 };
 
@@ -155,6 +156,12 @@ impl DatagramService {
 
     fn send_deferred_reply(&self, DeferredReply { tag, path, build_body }: DeferredReply) -> Duration {
         let body = build_body();
+        if path.is_unverified {
+            let datagram = build_single_reply(tag, &body).encode();
+            self.server.metrics.record_events(Event::DatagramBytes, datagram.len());
+            self.server.admission.record_traffic(Traffic::Ungated, 1);
+            return self.socket.queue_unverified_datagrams(&datagram, path);
+        }
         let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
             .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
         self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
@@ -175,16 +182,26 @@ impl DatagramService {
     /// Answers the hellos among `datagrams`, and removes them.
     fn answer_hellos(&self, source: &NodeSource, now: Instant, datagrams: &mut Vec<Datagram>) -> Duration {
         let (server, mut cost, mut status) = (&*self.server, Duration::ZERO, None);
-        datagrams.retain(|(request, path)| {
-            let DatagramRequest::Hello { tag, wait_limit_ms, .. } = *request else { return true };
+        // A backlog may be of forged hellos. A client can ask for the attestations with its cookie instead.
+        let relays_attestations = !server.scheduler.has_job(&[Class::Hello]);
+        datagrams.retain_mut(|(request, path)| {
+            let DatagramRequest::Hello { tag, wait_limit_ms, ref mut attest, .. } = *request else {
+                return true;
+            };
             let answer_hello = || server.admission.answer_hello(now, path.client, wait_limit_ms);
             let Some((ticket, is_busy)) = (!server.node.is_terminating()).then(answer_hello).flatten() else {
                 server.metrics.record_datagrams(DatagramOutcome::Deferred, 1);
                 return false;
             };
+            let attest = attest.take().filter(|_| relays_attestations && ticket.wait_ms == 0);
+            let is_attesting = attest.is_some_and(|request| {
+                let path = ReplyPath { is_unverified: true, ..*path };
+                server.relay.queue_datagram(get_source(path.client), Subject::Attestation, request, tag, path)
+            });
             let status = EntryStatus {
                 ticket,
                 is_busy,
+                is_attesting,
                 ..*status.get_or_insert_with(|| EntryStatus::build(source, ticket))
             };
             let datagram = DatagramReply::Hello { tag, status }.encode();

@@ -20,7 +20,7 @@ async fn send_request(client: &Client<'_>, request: DatagramRequest, follows_los
 }
 
 async fn send_hello(client: &Client<'_>) -> EntryStatus {
-    let hello = DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None };
+    let hello = DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None, attest: None };
     match DatagramReply::decode(&send_request(client, hello, false).await) {
         Some(DatagramReply::Hello { status, .. }) => status,
         reply => panic!("{reply:?}"),

@@ -18,7 +18,7 @@ pub use flags::{LOSS_BIT, RequestFlags, has_overload_mark, set_overload_mark};
 pub use peer_request::{PeerAuthenticator, PeerRequest, Subject};
 pub use query::{encode_query_body, is_query_request};
 pub(crate) use responder::sign_current_claims;
-pub use responder::{DatagramResponder, split_body};
+pub use responder::{DatagramResponder, build_single_reply, split_body};
 use serde::{Deserialize, Serialize};
 pub(crate) use signed_claim::ClaimSignature;
 pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, SignedClaim};
@@ -177,6 +177,9 @@ pub enum DatagramRequest {
         nonce: Nonce,
         /// A node whose wait would be longer sends no reply.
         wait_limit_ms: Option<u32>,
+        /// If the reply [says so](EntryStatus::is_attesting), one more datagram follows it, as for [`Self::Attest`]. A body
+        /// of over [`CHUNK_LENGTH`] bytes is unavailable.
+        attest: Option<RelayRequest>,
     },
     /// Like [`Self::Relay`], answered with an encoded [`RelayedAttestations`](crate::RelayedAttestations).
     Attest {
@@ -317,7 +320,8 @@ impl DatagramRequest {
                 CLAIM_REPLY_SIZE
                     + stripe.map_or(0, |range| CHUNK_OVERHEAD + range.length.min(STRIPE_LENGTH) as usize)
             }
-            Self::Hello { .. } => CLAIM_REPLY_SIZE,
+            Self::Hello { attest: None, .. } => CLAIM_REPLY_SIZE,
+            Self::Hello { .. } => HEADER_SIZE + EntryStatus::MAXIMUM_SIZE + MAXIMUM_DATAGRAM_SIZE,
             Self::Attestation { .. } => ATTESTATION_REPLY_SIZE,
             _ => HEADER_SIZE,
         };
@@ -334,8 +338,9 @@ impl DatagramRequest {
             Self::Relay { tag, cookie, ref request } => {
                 encode_datagram(RELAY_REQUEST, tag, &(cookie, request))
             }
-            Self::Hello { tag, nonce, wait_limit_ms } => {
-                encode_datagram(CLAIM_REQUEST, tag, &(nonce, None::<ByteRange>, HELLO_MARKER, wait_limit_ms))
+            Self::Hello { tag, nonce, wait_limit_ms, ref attest } => {
+                let fields = (nonce, None::<ByteRange>, HELLO_MARKER, wait_limit_ms, attest);
+                encode_datagram(CLAIM_REQUEST, tag, &fields)
             }
             Self::Attest { tag, cookie, ref request } => {
                 encode_datagram(ATTEST_REQUEST, tag, &(cookie, request))
@@ -362,8 +367,12 @@ impl DatagramRequest {
                 let ((nonce, stripe), padding) = postcard::take_from_bytes(fields).ok()?;
                 match (stripe, padding) {
                     (None, [HELLO_MARKER, fields @ ..]) => {
-                        let (wait_limit_ms, padding) = postcard::take_from_bytes(fields).ok()?;
-                        (Self::Hello { tag, nonce, wait_limit_ms }, padding)
+                        let ((wait_limit_ms, attest), padding): ((_, Option<RelayRequest>), _) =
+                            postcard::take_from_bytes(fields).ok()?;
+                        attest
+                            .as_ref()
+                            .is_none_or(|request| request.peers.len() <= MAXIMUM_MONITOR_COUNT)
+                            .then_some((Self::Hello { tag, nonce, wait_limit_ms, attest }, padding))?
                     }
                     _ => (Self::Claim { tag, nonce, stripe }, padding),
                 }

@@ -38,6 +38,12 @@ pub fn split_body(tag: Tag, body: &[u8], offset: u32, length: u32) -> impl Itera
     split_into_chunks(body, offset, length).map(move |chunk| DatagramReply::Data { tag, chunk })
 }
 
+/// Returns the one datagram with `body` that a hello has paid for.
+pub fn build_single_reply(tag: Tag, body: &[u8]) -> DatagramReply {
+    let reply = split_body(tag, body, 0, CHUNK_LENGTH).next().filter(|_| body.len() <= CHUNK_LENGTH as usize);
+    reply.unwrap_or(DatagramReply::Unavailable { tag })
+}
+
 /// Returns the claim of `source` for each of `nonces`, with its known tips for those that ask for them.
 pub(crate) fn sign_current_claims(
     genesis: &Hash,
@@ -136,13 +142,21 @@ impl DatagramResponder {
                     });
                     send_reply(index, DatagramReply::Claim { tag, signed, cookie: create_cookie(), stripe });
                 }
-                DatagramRequest::Hello { wait_limit_ms, .. } => {
+                DatagramRequest::Hello { wait_limit_ms, ref attest, .. } => {
                     let ticket = self.create_ticket(address, now, source.get_wait(AdmissionStage::Hello));
                     if wait_limit_ms.is_none_or(|limit| ticket.wait_ms <= limit) {
-                        send_reply(
-                            index,
-                            DatagramReply::Hello { tag, status: EntryStatus::build(source, ticket) },
-                        );
+                        let attest = attest.as_ref().filter(|_| ticket.wait_ms == 0);
+                        let status = EntryStatus {
+                            is_attesting: attest.is_some(),
+                            ..EntryStatus::build(source, ticket)
+                        };
+                        send_reply(index, DatagramReply::Hello { tag, status });
+                        if let Some(request) = attest {
+                            send_reply(
+                                index,
+                                build_single_reply(tag, &encode(&source.relay_attestations(request))),
+                            );
+                        }
                     }
                 }
                 DatagramRequest::Attestation { nonce, .. } => {

@@ -39,7 +39,7 @@ fn send_datagram(stage: AdmissionStage, now: Duration, port: u16, datagram: &[u8
 }
 
 fn send_hello(stage: AdmissionStage, wait_limit_ms: Option<u32>) -> Option<EntryStatus> {
-    let hello = DatagramRequest::Hello { tag: TAG, nonce: [7; 16], wait_limit_ms };
+    let hello = DatagramRequest::Hello { tag: TAG, nonce: [7; 16], wait_limit_ms, attest: None };
     send_datagram(stage, Duration::ZERO, 1, &hello.encode()).map(|reply| match reply {
         DatagramReply::Hello { status, .. } => status,
         reply => panic!("{reply:?}"),
@@ -54,7 +54,9 @@ fn encode_data_request(status: EntryStatus, accepts_wait: bool) -> Vec<u8> {
 
 #[test]
 fn a_hello_differs_from_a_claim_request_only_in_its_padding() {
-    let hello = DatagramRequest::Hello { tag: TAG, nonce: [7; 16], wait_limit_ms: Some(u32::MAX) }.encode();
+    let hello =
+        DatagramRequest::Hello { tag: TAG, nonce: [7; 16], wait_limit_ms: Some(u32::MAX), attest: None }
+            .encode();
     let claim_request = DatagramRequest::Claim { tag: TAG, nonce: [7; 16], stripe: None }.encode();
     assert_eq!((hello.len(), &hello[..26]), (claim_request.len(), &claim_request[..26]));
     assert_eq!(PeerRequest::decode(&hello), None);

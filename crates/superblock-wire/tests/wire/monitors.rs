@@ -160,8 +160,10 @@ fn send_datagram(source: &dyn TipSource, request: &DatagramRequest) -> Vec<Datag
 #[test]
 fn a_hello_gives_the_list_version_and_the_cookie_without_which_no_attestation_is_relayed() {
     let source = MonitorSource::default();
-    let replies =
-        send_datagram(&source, &DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None });
+    let replies = send_datagram(
+        &source,
+        &DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None, attest: None },
+    );
     let [DatagramReply::Hello { tag: TAG, status }] = replies[..] else { panic!("{replies:?}") };
     let cookie = status.ticket.cookie;
     assert_eq!(status.list_version, u64::MAX);
@@ -172,6 +174,24 @@ fn a_hello_gives_the_list_version_and_the_cookie_without_which_no_attestation_is
     assert_eq!(request_attestations(Cookie::default()), [DatagramReply::Unavailable { tag: TAG }]);
     let body = encode(&source.relay_attestations(&request));
     assert_eq!(request_attestations(cookie), Vec::from_iter(split_body(TAG, &body, 0, u32::MAX)));
+}
+
+#[test]
+fn a_hello_pays_for_one_datagram_of_attestations() {
+    let create_hello = |monitor_count| {
+        let attest = Some(RelayRequest { nonce: [1; 16], peers: vec![[0; 8]; monitor_count] });
+        DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None, attest }
+    };
+    let replies = send_datagram(&*PROVER, &create_hello(3));
+    assert!(
+        matches!(replies[..], [DatagramReply::Hello { status, .. }, DatagramReply::Data { .. }] if status.is_attesting)
+    );
+    let replies = send_datagram(&MonitorSource::default(), &create_hello(MAXIMUM_MONITOR_COUNT));
+    assert!(matches!(replies[..], [DatagramReply::Hello { .. }, DatagramReply::Unavailable { .. }]));
+    let datagram = create_hello(3).encode();
+    assert!(AMPLIFICATION_LIMIT * datagram.len() >= replies[0].encode().len() + MAXIMUM_DATAGRAM_SIZE);
+    assert_eq!(DatagramRequest::decode(&datagram[..datagram.len() - 1]), None);
+    assert_eq!(DatagramRequest::decode(&create_hello(MAXIMUM_MONITOR_COUNT + 1).encode()), None);
 }
 
 #[test]

@@ -86,12 +86,14 @@ fn describe_attestation_exchange() -> Value {
         is_busy: true,
         is_ready: true,
         tip: [2; 20],
+        is_attesting: false,
     };
     let peers = [1, 2].map(|byte| shorten_key(&create_key_pair(byte).public_key())).into();
     let request = RelayRequest { nonce: create_nonce(3), peers };
     let signed = sign_attestation(create_attestation(&*PROVER, 1, 2), batch.root());
     json!({
-        "hello": hex::encode(DatagramRequest::Hello { tag, nonce: [1; 16], wait_limit_ms: Some(500) }.encode()),
+        "hello": hex::encode(DatagramRequest::Hello { tag, nonce: [1; 16], wait_limit_ms: Some(500), attest: None }.encode()),
+        "hello_with_request": hex::encode(DatagramRequest::Hello { tag, nonce: [1; 16], wait_limit_ms: None, attest: Some(request.clone()) }.encode()),
         "hello_reply": hex::encode(DatagramReply::Hello { tag, status }.encode()),
         "wait_reply": hex::encode(DatagramReply::Wait { tag, ticket: status.ticket }.encode()),
         "request": hex::encode(DatagramRequest::Attest { tag, cookie, request }.encode()),

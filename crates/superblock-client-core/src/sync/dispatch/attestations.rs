@@ -72,6 +72,11 @@ impl AttestationFetch {
     /// Passes the answers to the verifier. Returns whether there was one.
     pub(super) fn add_replies(&mut self, state: &mut SyncState) -> bool {
         let mut has_reply = false;
+        for (id, endpoint, nonce) in state.table.take_attachments() {
+            self.asked_machines.insert(endpoint);
+            self.requests.push((id, nonce));
+            self.hedge_count = self.hedge_count.max(1);
+        }
         for (id, nonce) in self
             .requests
             .extract_if(.., |(id, _)| !state.table.entries().contains_key(id))

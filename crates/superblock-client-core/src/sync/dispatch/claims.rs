@@ -13,8 +13,8 @@ use crate::{
 /// While a decision lacks support, a peer that has given none is asked again at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
-/// A starting node hears its seeds within a fraction of a second. So a peer with known tips is first asked again at this
-/// interval, which doubles up to [`REFRESH_INTERVAL`].
+/// A starting node hears its seeds within a fraction of a second. So a peer with known tips is asked again twice at this
+/// interval, which then doubles up to [`REFRESH_INTERVAL`].
 const FIRST_KNOWN_TIP_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns whether the first machine of `peer` is being asked, or a relay for it, so that its others can wait.
@@ -95,7 +95,7 @@ fn get_refresh_interval(state: &SyncState, plan: &Plan, endpoint: Endpoint) -> D
     if state.is_loaded || !plan.known_tip_peers.contains(&PeerIndex(endpoint.peer)) {
         return REFRESH_INTERVAL;
     }
-    let factor = 2u32.saturating_pow(state.get_machine(endpoint).known_tip_refresh_count);
+    let factor = 2u32.saturating_pow(state.get_machine(endpoint).known_tip_refresh_count.saturating_sub(1));
     FIRST_KNOWN_TIP_INTERVAL.saturating_mul(factor).min(REFRESH_INTERVAL)
 }
 

@@ -60,7 +60,6 @@ pub(super) struct Dispatcher {
     scheduler: Scheduler,
     /// `None` for a list without monitors.
     monitors: Option<(AttestationFetch, Complaints)>,
-    list_version: Option<u64>,
     relays: Relays,
     probes: Probes,
     link_check: LinkCheck,
@@ -83,7 +82,6 @@ impl Dispatcher {
             scheduler: Scheduler::new(profile, state.generator.random()),
             monitors: (!list.monitors.is_empty())
                 .then(|| (AttestationFetch::default(), Complaints::new(list))),
-            list_version: list.version,
             relays: Relays::default(),
             probes: Probes::default(),
             link_check: LinkCheck::default(),
@@ -137,14 +135,18 @@ impl Dispatcher {
             }
             fetch.reject_silent_entries(state);
             let version = state.evidence().find_attested_list_version();
-            if self.list_version.is_some_and(|own| own < version) {
+            if state.list_version.is_some_and(|own| own < version) {
                 return Preparation::NewerList(version, state.select_list_sources());
             }
-        } else if let Some(entry) = entry {
-            let version = state.table.get_machine(entry).greeting.map_or(0, |greeting| greeting.list_version);
-            if self.list_version.is_some_and(|own| own < version) {
-                return Preparation::NewerList(version, vec![entry]);
-            }
+        }
+        // A newer list may have replaced the monitors.
+        let machines =
+            state.table.machines().iter().filter(|_| entry.is_some() && !state.evidence().is_attested());
+        if let Some((version, source)) =
+            machines.filter_map(|(source, machine)| Some((machine.greeting?.list_version, *source))).max()
+            && state.list_version.is_some_and(|own| own < version)
+        {
+            return Preparation::NewerList(version, vec![source]);
         }
         state.apply_marks();
         prefetch::start_prefetch(state, &mut self.scheduler);

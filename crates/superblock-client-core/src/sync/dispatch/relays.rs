@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     scheduler::{Need, Priority, Scheduler},
-    sync::plan::Plan,
+    sync::{Transport, plan::Plan},
 };
 
 /// A relay starts a batch at this interval, and then waits for a silent peer for at most [`PEER_TIMEOUT`].
@@ -65,6 +65,11 @@ fn is_relayable(state: &SyncState, plan: &Plan, id: RequestId) -> bool {
             }
             _ => !peer.has_answered() && endpoint.replica == 0,
         }
+}
+
+/// Each connect then takes seconds, so none waits for a token or for a second entry.
+fn is_idle_behind_proxy(state: &SyncState) -> bool {
+    state.options.transport == Transport::Proxy && state.has_answer() && !state.may_be_loaded()
 }
 
 impl Relays {
@@ -166,7 +171,7 @@ impl Relays {
                 Stage::Failed if has_quorum && !state.may_be_loaded() => Priority::Timed,
                 Stage::Pending if !is_direct => return None,
                 Stage::Pending if !has_quorum => Priority::Once,
-                _ if is_direct => Priority::Normal,
+                _ if is_direct || is_idle_behind_proxy(state) => Priority::Normal,
                 _ => Priority::Fallback,
             };
             Some((id, priority))
@@ -180,6 +185,9 @@ impl Relays {
         let is_idle = state.table.has_datagram_answer() && !state.may_be_loaded() && self.relays.is_empty();
         match (options.direct_peer_count >= options.peer_count, has_started) {
             (true, false) if !state.starts_with_hello() => usize::MAX,
+            (true, false) if is_idle_behind_proxy(state) && state.list_entries().next().is_none() => {
+                usize::MAX
+            }
             (true, _) if is_idle => usize::MAX,
             (false, false) if is_idle => options.direct_peer_count.saturating_sub(1),
             _ => 0,

@@ -10,7 +10,7 @@ use rand::{Rng, rngs::StdRng};
 use superblock_verifier::{
     ClaimKind, Endpoint, Evidence, LinkClock, PeerIndex, RequestId, Round, Timeouts, TipIndex, Verifier,
 };
-use superblock_wire::{Request, datagram::SignedClaim, decode, message::shorten_hash};
+use superblock_wire::{Request, datagram::SignedClaim, decode, message::shorten_hash, relay::RelayRequest};
 
 use super::{machines::MachineStatus, prefetch::Prefetch};
 use crate::{
@@ -54,6 +54,10 @@ impl Protocol for Verifier {
         self.add_message(id, message)
     }
 
+    fn create_hello_attachment(&mut self) -> Option<RelayRequest> {
+        self.evidence().lacks_attestations().then(|| self.create_attestation_request())
+    }
+
     fn accept_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
         self.add_signed_claim(id, signed)
     }
@@ -80,6 +84,8 @@ pub(in crate::sync) struct SyncState {
     pub(super) table: RequestTable,
     pub(super) entries: EntrySearch,
     pub(super) prefetch: Option<Prefetch>,
+    /// [`CandidateList::version`].
+    pub(super) list_version: Option<u64>,
     /// The result of [`Self::has_load_report`] at the start of this step.
     pub(super) is_loaded: bool,
     /// For delays and for the choice among machines.
@@ -122,6 +128,7 @@ impl SyncState {
             table: RequestTable::new(generator.random(), nodes, budget, Allowance::Sync),
             entries: EntrySearch::new(list, uses_datagrams, &mut generator),
             prefetch: None,
+            list_version: list.version,
             is_loaded: false,
             generator,
             start_unix_time: unix_time,
@@ -131,12 +138,13 @@ impl SyncState {
         }
     }
 
-    /// Returns false for a sync that connects to all its peers anyway. A hello would cost that two more round trips.
+    /// Returns false for a sync that connects to all its peers anyway, and whose list cannot change. A hello would cost that two more round trips.
     pub(super) fn starts_with_hello(&self) -> bool {
         let options = &self.options;
         options.transport == Transport::Datagrams
             || options.direct_peer_count < options.peer_count
             || self.evidence().has_monitors()
+            || self.list_version.is_some()
     }
 
     pub(super) fn seek_entry(&mut self, scheduler: &mut Scheduler) -> Admission {

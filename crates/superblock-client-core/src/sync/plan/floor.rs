@@ -52,7 +52,7 @@ impl Planner<'_> {
         let mut peers = self.evidence.list_claimants(&[winner]);
         peers.truncate(REFRESHED_CLAIMANT_COUNT);
         let mut machines = peers.iter().flat_map(|peer| self.state.list_machines(*peer));
-        if machines.any(|endpoint| self.state.get_machine(endpoint).known_tip_refresh_count > 1)
+        if machines.any(|endpoint| self.state.get_machine(endpoint).known_tip_refresh_count > 2)
             || self.state.now() >= self.evidence.policy().claim_timeout / 2
         {
             self.widen_sample();

@@ -95,6 +95,9 @@ pub(super) fn build_plan(state: &mut SyncState) -> Plan {
     loop {
         let plan = Planner::new(state).run();
         let mut has_changed = (0..plan.draw_count).filter_map(|_| state.verifier.draw_peer()).count() > 0;
+        // In a partition, only marked peers may have the stored chain.
+        has_changed |= matches!(plan.result, Some(Err(UndecidedReason::BelowStoredWork { .. })))
+            && state.verifier.include_marked_peers();
         for (&tip, query) in &plan.queries {
             if let Some((start_work, count)) = query.draw {
                 state.verifier.draw_samples(tip, start_work, count);

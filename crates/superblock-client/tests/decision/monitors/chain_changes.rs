@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use superblock_proof::Prover;
 use superblock_simulator::{SimulatedMonitor, SimulatedPeer};
-use superblock_testkit::chains::build_branch;
+use superblock_testkit::chains::{build_branch, build_stored_chain};
 
 use super::{LIST_LENGTH, set_up_clients};
 use crate::fixture::*;
@@ -38,6 +38,27 @@ fn assert_follows_change(old: &Arc<Prover>, new: &Arc<Prover>, limit_millisecond
         }
     }
     assert_eq!(failures, [], "(monitor_time, peer_time, client index, elapsed, reason)");
+}
+
+/// The monitors are with the majority of a partition, and have marked the minority, whose chain is heavier.
+#[test]
+fn marked_peers_are_drawn_if_only_they_have_the_stored_work() {
+    let minority = build_branch(&HONEST, HONEST_HEIGHT - 5, 20, 1);
+    for (list_length, first_index) in [(LIST_LENGTH, 0), (LIST_LENGTH, 17), (60, 20)] {
+        let mut peers = list_peers(&HONEST, list_length);
+        peers[first_index..][..7].fill(SimulatedPeer::from_prover(&minority));
+        for mut setup in set_up_clients(&peers) {
+            setup
+                .monitors
+                .iter_mut()
+                .for_each(|monitor| monitor.down_keys = (first_index..).take(7).collect());
+            setup.stored =
+                Some(build_stored_chain(&build_branch(&minority, minority.tip().height - 3, 0, 1)));
+            let record = setup.run_sync();
+            assert_adopts(&record, &minority);
+            assert_ends_within(&record, 3000);
+        }
+    }
 }
 
 #[test]

@@ -98,7 +98,7 @@ fn marks_arrive_while_the_link_resets_half_of_all_connections() {
 
 #[test]
 fn marks_arrive_through_a_proxy() {
-    assert_marks_arrive(1500, 30_000, |setup| {
+    assert_marks_arrive(1500, 14_000, |setup| {
         setup.options.transport = Transport::Proxy;
         setup.peers.iter_mut().for_each(|peer| peer.connect_delay += to_duration(2000));
     });

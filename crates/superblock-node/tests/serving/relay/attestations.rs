@@ -47,7 +47,9 @@ async fn fetch_attestations(relay: &Fixture, monitors: &[&PeerAddress]) -> Vec<u
     let (client, request) = (Client::connect(relay).await, create_request(monitors));
     client
         .socket
-        .send(&DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None }.encode())
+        .send(
+            &DatagramRequest::Hello { tag: TAG, nonce: [0; 16], wait_limit_ms: None, attest: None }.encode(),
+        )
         .await
         .unwrap();
     let reply = DatagramReply::decode(&client.receive_datagram().await);
@@ -76,6 +78,26 @@ async fn attestations_are_relayed_on_both_carriers_and_a_monitor_relays_no_claim
             .await
             .is_err()
     );
+}
+
+#[tokio::test]
+async fn attestations_follow_the_reply_to_a_hello_that_asks_for_them() {
+    let [relay, monitor] = [(); 2].map(|()| Fixture::start(create_relay_limits()));
+    let named = [&monitor.address];
+    set_roles(&[&relay, &monitor], &named, &[]).await;
+    let (client, request) = (Client::connect(&relay).await, create_request(&named));
+    let hello = DatagramRequest::Hello {
+        tag: TAG,
+        nonce: [0; 16],
+        wait_limit_ms: None,
+        attest: Some(request.clone()),
+    };
+    client.socket.send(&hello.encode()).await.unwrap();
+    let reply = DatagramReply::decode(&client.receive_datagram().await);
+    assert!(matches!(reply, Some(DatagramReply::Hello { status, .. }) if status.is_attesting), "{reply:?}");
+    let reply = DatagramReply::decode(&client.receive_datagram().await);
+    let Some(DatagramReply::Data { tag: TAG, chunk }) = reply else { panic!("{reply:?}") };
+    assert_eq!(verify_attestations(&relay, &named, &request, &decode(&chunk.bytes).unwrap()), [0]);
 }
 
 #[tokio::test]

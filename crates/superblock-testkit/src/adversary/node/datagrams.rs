@@ -5,7 +5,7 @@ use std::{collections::HashSet, net::SocketAddr, sync::Arc};
 use superblock_client::io::UdpSockets;
 use superblock_wire::{
     PeerAddress,
-    datagram::{DatagramRequest, MAXIMUM_DATAGRAM_SIZE, PeerRequest},
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, PeerRequest},
 };
 use tokio::{net::UdpSocket, sync::watch, time::sleep};
 
@@ -42,12 +42,23 @@ pub(super) async fn serve_datagrams(socket: UdpSocket, node: Arc<NodeContext>) {
         }
         let mut source = node.create_source();
         match DatagramRequest::decode(datagram) {
-            Some(DatagramRequest::Attest { request, .. }) => {
+            Some(
+                DatagramRequest::Attest { request, .. }
+                | DatagramRequest::Hello { attest: Some(request), .. },
+            ) => {
+                // A hello reply does not wait for the monitors.
+                let is_hello_reply =
+                    |reply: &[u8]| matches!(DatagramReply::decode(reply), Some(DatagramReply::Hello { .. }));
+                send_replies(&socket, sender, &node, node.create_source(), datagram, seed, is_hello_reply)
+                    .await;
                 let (socket, node, datagram) = (socket.clone(), node.clone(), datagram.to_vec());
                 tokio::spawn(async move {
                     if let Some(relayed) = node.relay_attestations(&request).await {
                         source.relayed_attestations = relayed;
-                        send_replies(&socket, sender, &node, source, &datagram, seed).await;
+                        send_replies(&socket, sender, &node, source, &datagram, seed, |reply| {
+                            !is_hello_reply(reply)
+                        })
+                        .await;
                     }
                 });
                 continue;
@@ -55,7 +66,7 @@ pub(super) async fn serve_datagrams(socket: UdpSocket, node: Arc<NodeContext>) {
             Some(DatagramRequest::Attestation { .. }) => source.attestation = Some(node.build_attestation()),
             _ => {}
         }
-        send_replies(&socket, sender, &node, source, datagram, seed).await;
+        send_replies(&socket, sender, &node, source, datagram, seed, |_| true).await;
     }
 }
 
@@ -66,8 +77,10 @@ async fn send_replies(
     source: HostileSource,
     datagram: &[u8],
     seed: u64,
+    is_selected: impl Fn(&[u8]) -> bool,
 ) {
-    for (delay, reply) in source.respond_to_datagram(&node.key_pair, datagram, seed) {
+    let replies = source.respond_to_datagram(&node.key_pair, datagram, seed);
+    for (delay, reply) in replies.into_iter().filter(|(_, reply)| is_selected(reply)) {
         let socket = socket.clone();
         let send_reply = async move {
             if let Err(error) = socket.send_to(&reply, client).await {

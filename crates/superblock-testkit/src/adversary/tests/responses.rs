@@ -248,7 +248,8 @@ fn staller_signs_each_claim_over_noise_and_answers_as_an_entry() {
     ));
     let replies = adversary.respond_to_datagram(
         &key_pair,
-        &DatagramRequest::Hello { tag: Tag::default(), nonce: [0; 16], wait_limit_ms: None }.encode(),
+        &DatagramRequest::Hello { tag: Tag::default(), nonce: [0; 16], wait_limit_ms: None, attest: None }
+            .encode(),
         1,
     );
     assert!(matches!(DatagramReply::decode(&replies[0].1), Some(DatagramReply::Hello { .. })));
