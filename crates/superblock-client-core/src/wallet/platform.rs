@@ -145,6 +145,11 @@ pub trait Storage: Send + Sync + 'static {
     /// during a swap, and must be current after it.
     fn load(&self) -> io::Result<Option<Vec<u8>>>;
 
+    /// Makes [`Self::load`] current.
+    fn refresh(self: Arc<Self>) -> Boxed<()> {
+        Box::pin(async {})
+    }
+
     /// Stores `bytes` atomically and durably if the storage has `expected`. Otherwise, and possibly during
     /// another swap, it returns false and changes nothing. After an error, either version may be stored.
     fn compare_and_swap(

@@ -27,7 +27,7 @@ pub(crate) enum FileContents {
 }
 
 pub(crate) struct Store<S> {
-    storage: Arc<S>,
+    pub(crate) storage: Arc<S>,
     consensus: Consensus,
     pub(crate) publisher: Option<ListPublisher>,
     /// It stays locked during a load, so that it never returns to older contents.

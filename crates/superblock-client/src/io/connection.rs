@@ -1,45 +1,21 @@
-//! One Noise connection, polled in place so that a sync needs no task per connection.
+//! A connection with what the detectors of local failures know about it.
 
 use std::{
-    io, mem,
-    pin::pin,
-    task::{Context, Poll, ready},
+    io,
+    ops::{Deref, DerefMut},
     time::Duration,
 };
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::future::BoxFuture;
 use superblock_chain::Hash;
-use superblock_net::transport::{
-    self, ByteCounter, Connection, MessageReader, MessageWriter, TransportError,
-};
+use superblock_net::transport::{ByteCounter, ClientConnection};
 use superblock_wire::PublicKey;
 
 use super::{proxy::GreetingFlag, routes::Route};
 use crate::Stream;
 
-type BoxedStream = Box<dyn Stream>;
-type Operation<T> = BoxFuture<'static, Result<T, TransportError>>;
-
-enum Phase {
-    Dialing(BoxFuture<'static, io::Result<BoxedStream>>),
-    /// The stream waits for the first request. It is `None` only while the handshake takes it.
-    Connected(Option<BoxedStream>),
-    Handshaking(Operation<(Connection<BoxedStream>, Vec<u8>)>),
-    Established {
-        reader: MessageReader<BoxedStream>,
-        /// `None` while `write` owns it.
-        writer: Option<MessageWriter<BoxedStream>>,
-        write: Option<Operation<MessageWriter<BoxedStream>>>,
-    },
-}
-
-/// A connection from its connect on. Dropping it closes its stream.
 pub(super) struct PeerConnection {
-    phase: Phase,
-    genesis_hash: Hash,
-    key: PublicKey,
-    counter: ByteCounter,
-    queued_requests: Vec<Vec<u8>>,
+    noise: ClientConnection<Box<dyn Stream>>,
     /// The routes on which it depends, as they were at its connect.
     pub(super) routes: Vec<Route>,
     pub(super) greeting: GreetingFlag,
@@ -48,7 +24,6 @@ pub(super) struct PeerConnection {
 }
 
 impl PeerConnection {
-    /// Returns a connection to the owner of `key`. `stream` starts with the first poll.
     pub(super) fn new(
         stream: BoxFuture<'static, io::Result<Box<dyn Stream>>>,
         genesis_hash: Hash,
@@ -58,72 +33,20 @@ impl PeerConnection {
         greeting: GreetingFlag,
         opened_at: Duration,
     ) -> Self {
-        Self {
-            phase: Phase::Dialing(stream),
-            genesis_hash,
-            key,
-            counter,
-            queued_requests: Vec::new(),
-            routes,
-            greeting,
-            opened_at,
-        }
+        Self { noise: ClientConnection::new(stream, genesis_hash, key, counter), routes, greeting, opened_at }
     }
+}
 
-    /// Returns whether its connect has not completed.
-    pub(super) fn is_dialing(&self) -> bool {
-        matches!(self.phase, Phase::Dialing(_))
+impl Deref for PeerConnection {
+    type Target = ClientConnection<Box<dyn Stream>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.noise
     }
+}
 
-    /// Queues `request` for the next poll. The first request is the handshake's payload, which has no
-    /// forward secrecy. All others are sent after the handshake.
-    pub(super) fn queue_request(&mut self, request: Vec<u8>) {
-        self.queued_requests.push(request);
-    }
-
-    /// Sends the queued requests and returns the next message, of at most `read_limit` bytes, or `None`
-    /// when the connect completes. After an error the connection must be dropped.
-    pub(super) fn poll_message(
-        &mut self,
-        context: &mut Context<'_>,
-        read_limit: usize,
-    ) -> Poll<Result<Option<Vec<u8>>, TransportError>> {
-        loop {
-            match &mut self.phase {
-                Phase::Dialing(stream) => {
-                    self.phase = Phase::Connected(Some(ready!(stream.poll_unpin(context))?));
-                    return Poll::Ready(Ok(None));
-                }
-                Phase::Connected(stream) => {
-                    let Some(stream) = stream.take_if(|_| !self.queued_requests.is_empty()) else {
-                        return Poll::Pending;
-                    };
-                    let (genesis_hash, key, counter) = (self.genesis_hash, self.key, self.counter.clone());
-                    let request = self.queued_requests.remove(0);
-                    self.phase = Phase::Handshaking(Box::pin(async move {
-                        transport::connect(stream, &genesis_hash, &key, &request, read_limit, counter).await
-                    }));
-                }
-                Phase::Handshaking(handshake) => {
-                    let (Connection { reader, writer }, response) = ready!(handshake.poll_unpin(context))?;
-                    self.phase = Phase::Established { reader, writer: Some(writer), write: None };
-                    return Poll::Ready(Ok(Some(response)));
-                }
-                Phase::Established { reader, writer, write } => {
-                    if let Some(mut writer) = writer.take_if(|_| !self.queued_requests.is_empty()) {
-                        let requests = mem::take(&mut self.queued_requests);
-                        *write =
-                            Some(Box::pin(
-                                async move { writer.write_messages(&requests).await.map(|()| writer) },
-                            ));
-                    }
-                    match write.as_mut().map(|write| write.poll_unpin(context)) {
-                        Some(Poll::Ready(result)) => (*writer, *write) = (Some(result?), None),
-                        // `read_message` is cancel safe, and the socket keeps the waker after the future is dropped.
-                        _ => return pin!(reader.read_message(read_limit)).poll(context).map_ok(Some),
-                    }
-                }
-            }
-        }
+impl DerefMut for PeerConnection {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.noise
     }
 }

@@ -4,19 +4,16 @@ use std::sync::Arc;
 
 use snow::{HandshakeState, StatelessTransportState};
 use superblock_wire::noise::MESSAGE_OVERHEAD;
-use tokio::{
-    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
-    net::TcpStream,
-};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use super::{
-    ByteCounter, TransportError,
+    ByteCounter, DefaultStream, TransportError,
     frame::{FrameReader, FrameWriter, FramedStream, append_frame},
 };
 
 /// A connection after its handshake. The halves may move to different tasks; the stream closes
 /// when both are dropped.
-pub struct Connection<S = TcpStream> {
+pub struct Connection<S = DefaultStream> {
     /// The receiving half.
     pub reader: MessageReader<S>,
     /// The sending half.
@@ -33,18 +30,19 @@ impl<S> Connection<S> {
     }
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl Connection {
     /// Moves the stream to the I/O driver of the current runtime.
     pub fn move_to_current_runtime(mut self) -> std::io::Result<Self> {
         let stream = self.reader.frame_reader.stream.unsplit(self.writer.frame_writer.stream);
         (self.reader.frame_reader.stream, self.writer.frame_writer.stream) =
-            tokio::io::split(TcpStream::from_std(stream.into_std()?)?);
+            tokio::io::split(DefaultStream::from_std(stream.into_std()?)?);
         Ok(self)
     }
 }
 
 /// The receiving half of a [`Connection`].
-pub struct MessageReader<S = TcpStream> {
+pub struct MessageReader<S = DefaultStream> {
     frame_reader: FrameReader<S>,
     keys: Arc<StatelessTransportState>,
     nonce: u64,
@@ -73,7 +71,7 @@ impl<S: AsyncRead> MessageReader<S> {
 }
 
 /// The sending half of a [`Connection`]. After a cancelled write the connection must be dropped.
-pub struct MessageWriter<S = TcpStream> {
+pub struct MessageWriter<S = DefaultStream> {
     frame_writer: FrameWriter<S>,
     keys: Arc<StatelessTransportState>,
     nonce: u64,

@@ -6,13 +6,10 @@ use superblock_wire::{
     KeyPair, PublicKey,
     noise::{HANDSHAKE_OVERHEAD, Role, create_handshake},
 };
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
-};
+use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::{
-    ByteCounter, Connection, TransportError,
+    ByteCounter, Connection, DefaultStream, TransportError,
     frame::{FramedStream, append_frame},
 };
 
@@ -90,7 +87,7 @@ pub async fn accept<S: AsyncRead + AsyncWrite>(
 }
 
 /// The two steps of [`accept`], for a server that schedules its key exchanges.
-pub struct EncryptedRequest<S = TcpStream>(FramedStream<S>);
+pub struct EncryptedRequest<S = DefaultStream>(FramedStream<S>);
 
 impl<S: AsyncRead + AsyncWrite> EncryptedRequest<S> {
     /// Reads handshake message 1, with a request of at most `length_limit` bytes.
@@ -120,7 +117,7 @@ impl<S: AsyncRead + AsyncWrite> EncryptedRequest<S> {
 }
 
 /// A connection whose client waits for the first response.
-pub struct IncomingConnection<S = TcpStream>(Handshake<S>);
+pub struct IncomingConnection<S = DefaultStream>(Handshake<S>);
 
 impl<S: AsyncRead + AsyncWrite> IncomingConnection<S> {
     /// Completes the handshake and sends `responses` in one write. The first of them is the

@@ -10,13 +10,20 @@
 //!
 //! The first request can be replayed, so it must have no side effect. No response can be replayed.
 
+mod client;
 mod connection;
 mod frame;
 mod handshake;
 
+pub use client::ClientConnection;
 pub use connection::{Connection, MessageReader, MessageWriter};
 pub use frame::ByteCounter;
 pub use handshake::{EncryptedRequest, IncomingConnection, accept, connect};
+
+#[cfg(not(target_family = "wasm"))]
+type DefaultStream = tokio::net::TcpStream;
+#[cfg(target_family = "wasm")]
+type DefaultStream = std::convert::Infallible;
 
 /// A connection failed and must be dropped.
 ///
