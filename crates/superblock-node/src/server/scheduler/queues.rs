@@ -10,7 +10,10 @@ use super::fair_queue::{FairQueue, JobCounts, Order};
 const LENGTH_LIMIT: usize = 32_768;
 /// The weight of [`Class::Admitted`] is its number of sources, up to this.
 const MAXIMUM_ADMITTED_WEIGHT: usize = 6;
-/// The weight of [`Class::RepeatedClaim`]. Anyone can repeat a request, so it must leave the others a share. The three
+/// The part of that limit which [`Class::Hello`] takes while a hello waits. An unanswered hello is repeated, and the gate
+/// cannot defer that work, whereas it admits fewer sessions as soon as they queue.
+const HELLO_WEIGHT: usize = 4;
+/// The weight of [`Class::RepeatedClaim`]. Anyone can repeat a request, so it must leave the others a share. The two
 /// remaining classes have weight 1, and so at least a thirteenth of the time.
 const REPEATED_CLAIM_WEIGHT: usize = 4;
 
@@ -94,12 +97,15 @@ impl<T> ClassQueues<T> {
     }
 
     pub(super) fn charge_source(&mut self, class: Class, source: IpAddr, cost: Duration) {
-        let queue = &mut self.queues[class as usize];
-        queue.charge_source(source, cost);
+        self.queues[class as usize].charge_source(source, cost);
+        let admitted_weight = self.count_waiting_sources(Class::Admitted).clamp(1, MAXIMUM_ADMITTED_WEIGHT);
+        let moved_weight = HELLO_WEIGHT.min(admitted_weight - 1);
         let weight = match class {
-            Class::Admitted => queue.count_waiting_sources().clamp(1, MAXIMUM_ADMITTED_WEIGHT),
+            Class::Admitted if self.has_item(&[Class::Hello]) => admitted_weight - moved_weight,
+            Class::Admitted => admitted_weight,
+            Class::Hello => 1 + moved_weight,
             Class::RepeatedClaim => REPEATED_CLAIM_WEIGHT,
-            Class::Claim | Class::Handshake | Class::Hello => 1,
+            Class::Claim | Class::Handshake => 1,
         };
         self.weighted_times[class as usize] += cost / weight as u32;
     }
@@ -138,7 +144,7 @@ mod tests {
         for _ in 0..10_000 {
             let (class, sources) = queues.pop_items(&Class::ALL).unwrap();
             for source in sources {
-                let cost = [600, 6, 60, 6][class as usize];
+                let cost = [600, 6, 60, 6, 6][class as usize];
                 totals[class as usize] += cost;
                 queues.charge_source(class, source, Duration::from_micros(cost));
                 queues.push_item(class, source, source);
@@ -164,6 +170,12 @@ mod tests {
         for (source_counts, expected) in [([1, 1, 0, 1], [16, 16, 0, 66]), ([200, 1, 1, 1], [50, 8, 8, 33])] {
             assert_eq!(measure_shares(&mut ClassQueues::default(), source_counts), expected);
         }
+    }
+
+    #[test]
+    fn hellos_take_time_from_admitted_sources_and_none_from_claim_requests() {
+        let shares = measure_shares(&mut ClassQueues::default(), [200, 1, 0, 0, 200]);
+        assert_eq!(shares, [25, 12, 0, 0, 62]);
     }
 
     #[test]
