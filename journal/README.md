@@ -97,6 +97,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [storage](storage.md) | Segments and a log, against redb | |
 | [storage-faults](storage-faults.md) | Damage under a running node | |
 | [suffix-length-and-close-race](suffix-length-and-close-race.md) | The default k and the close-race threshold | |
+| [time-breakdown](time-breakdown.md) | Where the time of the main job goes | |
 | [transaction-relay](transaction-relay.md) | The relay of transactions: push links, and ids in keepalives | |
 | [transport](transport.md) | Transport: Noise NK, with AWS-LC on the node | |
 | [trusted-core](trusted-core.md) | A trusted core that judges every timeout | partly: [late-claims](late-claims.md) |

@@ -17,7 +17,9 @@ def format_table(header: list[str], rows: list[list[str]]) -> str:
 def format_results(histograms: Histograms, start: float) -> str:
     count, verified = histograms["arrival"].total(), histograms["verified"]
     refusals = {name: bins.total() for name, bins in histograms.items() if name.startswith("refused")}
-    percentiles = ", ".join(f"p{100 * share:g} {find_percentile(verified, share, count):.2f} s" for share in (0.5, 0.99))
+    percentiles = ", ".join(
+        f"p{100 * share:g} {find_percentile(verified, share, count):.2f} s" for share in (0.5, 0.99)
+    )
     rates: Counter[int] = Counter()
     for index, value in histograms["data_end"].items():
         rates[int((index * BIN_SECONDS - start) // 5)] += value
