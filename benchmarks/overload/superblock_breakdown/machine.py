@@ -5,6 +5,7 @@ import time
 import urllib.request
 from contextlib import suppress
 from dataclasses import asdict, dataclass
+from itertools import pairwise
 from pathlib import Path
 
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -57,7 +58,7 @@ def compute_rates(samples: list[Sample], start: float, end: float) -> dict[str, 
     for name in {name for sample in samples for name in sample.values}:
         points = [(sample.time, sample.values[name]) for sample in samples if name in sample.values]
         increase = 0.0
-        for (first_time, first), (last_time, last) in zip(points, points[1:], strict=False):
+        for (first_time, first), (last_time, last) in pairwise(points):
             overlap = max(0, min(end, last_time) - max(start, first_time))
             increase += max(0, last - first) * overlap / (last_time - first_time)
         rates[name] = increase / (end - start)
