@@ -49,13 +49,14 @@ pub struct EntryStatus {
     pub is_ready: bool,
     /// The node's tip. It only tells the client which data to request.
     pub tip: ShortHash,
-    /// Whether the attestations that a hello datagram has asked for will follow.
+    /// Whether the attestations that a hello datagram has asked for will follow. The reply's type byte carries it.
+    #[serde(skip)]
     pub is_attesting: bool,
 }
 
 impl EntryStatus {
     /// The size limit of its encoding.
-    pub(crate) const MAXIMUM_SIZE: usize = size_of::<Cookie>() + 5 + 10 + 3 + size_of::<ShortHash>();
+    pub(crate) const MAXIMUM_SIZE: usize = size_of::<Cookie>() + 5 + 10 + 2 + size_of::<ShortHash>();
 
     /// Returns the status of `source`.
     pub fn build(source: &dyn TipSource, ticket: Ticket) -> Self {

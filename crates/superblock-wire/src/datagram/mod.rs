@@ -76,6 +76,8 @@ const UNAVAILABLE_REPLY: u8 = 0x93;
 /// A [`DatagramReply::Claim`] with known tips, and without a stripe.
 const KNOWN_TIPS_REPLY: u8 = 0x94;
 const HELLO_REPLY: u8 = 0x95;
+/// A [`DatagramReply::Hello`] with [`EntryStatus::is_attesting`].
+const ATTESTING_HELLO_REPLY: u8 = 0x9d;
 const ATTESTATION_REPLY: u8 = 0x96;
 const WAIT_REPLY: u8 = 0x97;
 
@@ -442,6 +444,9 @@ impl DatagramReply {
             }
             Self::Data { tag, chunk } => append_datagram(bytes, DATA_REPLY, *tag, chunk),
             Self::Unavailable { tag } => append_datagram(bytes, UNAVAILABLE_REPLY, *tag, &()),
+            Self::Hello { tag, status } if status.is_attesting => {
+                append_datagram(bytes, ATTESTING_HELLO_REPLY, *tag, status)
+            }
             Self::Hello { tag, status } => append_datagram(bytes, HELLO_REPLY, *tag, status),
             Self::Wait { tag, ticket } => append_datagram(bytes, WAIT_REPLY, *tag, ticket),
             Self::Attestation { tag, signed, cookie } => {
@@ -467,8 +472,12 @@ impl DatagramReply {
                 crate::decode(fields).ok().filter(Chunk::is_valid).map(|chunk| Self::Data { tag, chunk })
             }
             (UNAVAILABLE_REPLY, tag, []) => Some(Self::Unavailable { tag }),
-            (HELLO_REPLY, tag, fields) => {
-                crate::decode(fields).ok().map(|status| Self::Hello { tag, status })
+            (HELLO_REPLY | ATTESTING_HELLO_REPLY, tag, fields) => {
+                let status = EntryStatus {
+                    is_attesting: kind == ATTESTING_HELLO_REPLY,
+                    ..crate::decode(fields).ok()?
+                };
+                Some(Self::Hello { tag, status })
             }
             (WAIT_REPLY, tag, fields) => crate::decode(fields).ok().map(|ticket| Self::Wait { tag, ticket }),
             (ATTESTATION_REPLY, tag, fields) => {

@@ -154,7 +154,7 @@ impl SyncState {
 
     /// Returns whether a machine is busy, and at most two thirds of the draw have said that they are not. The idle side of a
     /// fork is heard first.
-    pub(super) fn may_be_loaded(&self) -> bool {
+    pub(in crate::sync) fn may_be_loaded(&self) -> bool {
         let draw_size = self.evidence().list_drawn_peers().count().max(self.options.peer_count);
         self.table.machines().iter().any(|(endpoint, machine)| machine.is_busy && !self.is_refuted(*endpoint))
             && 3 * self.count_idle_machines() <= draw_size.saturating_mul(2)

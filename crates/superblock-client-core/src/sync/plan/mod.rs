@@ -302,7 +302,8 @@ impl<'a> Planner<'a> {
         if self.has_blocker_timeout_expired(slow) { Halt::Refuse(reason) } else { Halt::Pending }
     }
 
-    /// Returns the refusal of a sync without a `supporter_count` whose heaviest tip has stalled, and extends no other.
+    /// Returns the refusal of a sync without a `supporter_count` whose tips have all stalled on an idle network, or whose
+    /// heaviest tip has stalled and extends no other.
     /// No result of a dispute among the lighter tips could be adopted, and each round of a slow one takes seconds.
     fn find_final_blocker(&self) -> Option<UndecidedReason> {
         let evidence = self.evidence;
@@ -312,6 +313,13 @@ impl<'a> Planner<'a> {
         let (stalled, served): (Vec<TipIndex>, Vec<_>) = ranking
             .iter()
             .partition(|tip| evidence.list_claims(**tip).all(|claim| evidence.has_expired(claim)));
+        if served.is_empty()
+            && !self.state.may_be_loaded()
+            && !stalled.is_empty()
+            && self.has_blocker_timeout_expired(&stalled)
+        {
+            return Some(explain_lack_of_tips(evidence));
+        }
         let prompt_tip = served.iter().find(|tip| self.get_service(**tip) == Service::Prompt);
         let (heaviest, work) = (*ranking.first()?, self.get_work(*prompt_tip.or(served.first())?));
         let heavier = Vec::from_iter(stalled.into_iter().filter(|tip| self.get_work(*tip) > work));

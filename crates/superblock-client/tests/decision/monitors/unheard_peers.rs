@@ -126,3 +126,15 @@ fn a_compromised_monitor_blocks_syncs_while_another_is_dead() {
     setup.monitors[1] = SimulatedMonitor::new(SimulatedPeer::new_silent());
     assert_refuses(&setup.run_sync(), "below_attested_work");
 }
+
+#[test]
+fn a_draw_of_only_stallers_is_refused_before_the_deadline() {
+    let build_staller = |index: u64| stop_after_claim(&build_false_claim(&HONEST, 1000 + 100 * index, 2.0));
+    for mut setup in set_up_clients(&Vec::from_iter((0..7).map(build_staller))) {
+        for monitors in [std::mem::take(&mut setup.monitors), Vec::new()] {
+            let record = SyncSetup { monitors, ..setup.clone() }.run_sync();
+            assert_refuses(&record, "no_verifiable_proof");
+            assert_ends_within(&record, 20_000);
+        }
+    }
+}
