@@ -7,9 +7,10 @@ import signal
 import time
 from collections.abc import Callable
 
-from .load import Load, check_histories
+from .load import Load, check_histories, read_cpu_seconds
 from .network import Network, Node
 from .report import INTERVAL_SECONDS, History, Usage, get_percentile
+from .tunnel import BETWEEN_NODES
 
 STEADY_TIMEOUT_SECONDS = 30
 # The steady load before a trigger.
@@ -30,21 +31,38 @@ def print_figures(history: History, usage: Usage) -> None:
     print(f"{usage}; generator lag p99 {history.get_lag():.3f} s")
 
 
-def find_capacity(network: Network) -> int:
-    """Raises or lowers the load by a factor of 1.4 until the result changes, and then bisects twice."""
-    options = network.options
-    rate, duration = options.capacity, options.duration / 2
+def start_peer_usage(network: Network) -> Callable[[], str]:
+    """Returns a function that describes the peers' load since this call."""
+
+    def read_totals() -> list[float]:
+        cpu_seconds = sum(read_cpu_seconds(node.process.pid) for node in network.honest_peers)
+        return [time.time(), cpu_seconds, sum(network.tunnel.read_counts(1)[:BETWEEN_NODES])]
+
+    def describe_usage() -> str:
+        seconds, cpu_seconds, packet_count = (last - first for last, first in zip(read_totals(), totals, strict=True))
+        return f"; peers {cpu_seconds / seconds:.2f} cores, {packet_count / seconds:.0f} packets/s of phones"
+
+    totals = read_totals()
+    return describe_usage
+
+
+def search_capacity(network: Network, name: str, rate: float, factor: float, precision: float) -> float:
+    """Raises or lowers `rate` by `factor` until the result changes, and then bisects to a ratio of `precision`."""
+    duration = network.options.duration / 2
     highest_pass, lowest_failure = 0.0, math.inf
     for index in range(12):
-        load = Load(network, f"step{index}", rate, duration, STEADY_TIMEOUT_SECONDS // 3)
+        load = Load(network, f"{name}{index}", rate, duration, STEADY_TIMEOUT_SECONDS // 3)
         load.wait_for_start()
+        read_peer_usage = start_peer_usage(network)
         usage = load.measure_usage(duration - 0.5)
+        peer_usage = read_peer_usage() if network.entries else ""
         history = load.finish_calls()
         latencies = history.list_latencies()
         p99, refusal_count = get_percentile(latencies, 0.99), latencies.count(math.inf)
         print(
             f"{rate:.0f}/s: p50 {get_percentile(latencies, 0.5):.2f} p99 {p99:.2f} s, {refusal_count} refused, "
             f"{sum(history.packet_counts) / len(latencies):.1f} packets/sync; {usage}; lag {history.get_lag():.3f} s"
+            + peer_usage
         )
         if p99 < 1 and refusal_count == 0:
             highest_pass = rate
@@ -52,10 +70,48 @@ def find_capacity(network: Network) -> int:
             lowest_failure = rate
             # The nodes remember an overload for about this long.
             time.sleep(10)
-        if lowest_failure < 1.1 * highest_pass:
+        if lowest_failure < precision * highest_pass:
             break
-        rate = min(1.4 * rate, math.sqrt(highest_pass * lowest_failure)) if highest_pass else rate / 1.4
-    print(f"capacity: {highest_pass:.0f} calls/s")
+        rate = min(factor * rate, math.sqrt(highest_pass * lowest_failure)) if highest_pass else rate / factor
+    return highest_pass
+
+
+def find_capacity(network: Network) -> int:
+    print(f"capacity: {search_capacity(network, 'step', network.options.capacity, 1.4, 1.1):.0f} calls/s")
+    return check_histories(network)
+
+
+def measure_entry_scaling(network: Network) -> int:
+    """The machines that the wallets do not know stay idle."""
+    rates: dict[int, float] = {}
+    for count in network.options.entry_counts:
+        network.write_network_file("wallet-network.toml", network.monitors, network.entries[:count])
+        first_rate = next(iter(rates.values()), 0) or network.options.capacity
+        rates[count] = search_capacity(network, f"entries{count}-", count * first_rate, 1.12, 1.06) / count
+    violation_count = check_histories(network)
+    for count, rate in rates.items():
+        print(f"{count} entry cores: {count * rate:.0f} calls/s, {rate / next(iter(rates.values())):.0%} of linear")
+    return violation_count
+
+
+def measure_entry_faults(network: Network) -> int:
+    options, killed_node, paused_node = network.options, *network.entries[:2]
+    rate, interval = (options.factor or 1) * options.capacity * len(network.entries), options.duration / 2
+    print(f"{rate:.0f} calls/s; every {interval} s: a kill, a start with an empty disk, a pause and its end")
+    load = Load(network, "load", rate, 5 * interval, options.timeout)
+    start = load.wait_for_start()
+    sleep_until(start + interval)
+    killed_node.cut_power()
+    shutil.rmtree(killed_node.data_directory)
+    record_fault("replace_disk", killed_node)
+    sleep_until(start + 2 * interval)
+    killed_node.start_process()
+    for index, (action, number) in enumerate([("pause", signal.SIGSTOP), ("resume", signal.SIGCONT)], 3):
+        sleep_until(start + index * interval)
+        record_fault(action, paused_node)
+        paused_node.process.send_signal(number)
+    usage = load.measure_usage(interval - 1)
+    print_figures(load.finish_calls(), usage)
     return check_histories(network)
 
 
@@ -135,4 +191,6 @@ CASES: dict[str, Callable[[Network], int]] = {
     "overload": measure_overload,
     "recovery": lambda network: measure_recovery(network, run_burst),
     "faults": lambda network: measure_recovery(network, run_faults),
+    "entries": measure_entry_scaling,
+    "entry-faults": measure_entry_faults,
 }

@@ -49,7 +49,7 @@ class Load:
         self._processes: dict[Path, subprocess.Popen[bytes]] = {}
         for group, executable, share, own_arguments in wallets:
             has_roles = has_option(executable, "network-file", "--monitor")
-            own_arguments += ["--network", "network.toml" if has_roles else "network-without-roles.toml"]
+            own_arguments += ["--network", "wallet-network.toml" if has_roles else "network-without-roles.toml"]
             if "nat" not in variants and has_option(executable, "load", "--source-network"):
                 own_arguments += ["--source-network", PHONE_NETWORK]
             path = Path(f"{name}-{group}.jsonl")

@@ -59,6 +59,7 @@ class Node:
         self.key = run_command(network.options.node, "key", "generate", f"{index}.key").split()[-1]
         self.peer = f"{self.key}@{self.host}:7400"
         self.data_directory = Path(f"data-{index}")
+        self.core = network.node_core
         self.arguments: list[object] = []
         self.process: subprocess.Popen[bytes]
 
@@ -67,7 +68,7 @@ class Node:
         if self.is_hostile:
             command = [network.newest_executable, "hostile-node", "--history-directory=history"]
         else:
-            command = ["taskset", "-c", str(network.node_core), "nice", "-n", "19", network.options.node, "node"]
+            command = ["taskset", "-c", str(self.core), "nice", "-n", "19", network.options.node, "node"]
             command += [f"--data-directory={self.data_directory}", f"--event-log={self.index}.events"]
             command += [f"--source-ip={self.host}", "--no-discovery", *shlex.split(network.options.node_arguments)]
         command += ["--json", "--network=network.toml", f"--key-file={self.index}.key", f"--listen={self.host}:7400"]
@@ -101,8 +102,9 @@ class Network:
     def __init__(self, options: Options, stack: ExitStack) -> None:
         self.options, self._stack = options, stack
         self.node_core, *self.client_cores = sorted(os.sched_getaffinity(0))
-        if len(self.client_cores) < 2:
-            raise SystemExit(f"this process has {len(self.client_cores) + 1} cores, expected at least 3")
+        entry_count = max(options.entry_counts) if options.case.startswith("entr") else 0
+        if len(self.client_cores) < 2 + entry_count:
+            raise SystemExit(f"this process has {len(self.client_cores) + 1} cores, expected {3 + entry_count}")
         variants = options.variants
         is_node_newest = has_option(options.node, "network-file", "--monitor")
         # It runs the hostile nodes and the checker.
@@ -119,8 +121,15 @@ class Network:
         honest_count = options.peer_count - hostile_count
         self.peers = [Node(self, index, index >= honest_count) for index in range(options.peer_count)]
         self.monitors = [Node(self, options.peer_count + index) for index in range(3 * ("monitors" in variants))]
+        self.entries = [Node(self, len(self.peers + self.monitors) + index) for index in range(entry_count)]
+        for node in self.entries:
+            node.core = self.client_cores.pop()
+            self.tunnel.start_process(node.core, stack, node.host)
+        for node in self.entries[1:]:
+            shutil.copy(f"{self.entries[0].index}.key", f"{node.index}.key")
+            node.key, node.peer = self.entries[0].key, f"{self.entries[0].key}@{node.host}:7400"
         self.honest_peers = self.peers[:honest_count]
-        self.honest_nodes = self.honest_peers + self.monitors
+        self.honest_nodes = self.honest_peers + self.monitors + self.entries
 
     def start_process(self, name: str, *words: object) -> subprocess.Popen[bytes]:
         """The process appends its output to `name`.log."""
@@ -159,7 +168,12 @@ class Network:
             run_command(options.node, "generate", f"--blocks={options.block_count}", "--output-directory=history")
         for node in self.honest_nodes:
             link_history(Path("history"), node.data_directory)
-        command = ["network-file", "--network=history/network.toml", *(f"--peer={node.peer}" for node in self.peers)]
-        monitor_arguments = [f"--monitor={node.peer}" for node in self.monitors]
-        run_command(options.node, *command, *monitor_arguments, "--output=network.toml")
-        run_command(options.node, *command, "--output=network-without-roles.toml")
+        self.write_network_file("network.toml", self.monitors, self.entries)
+        self.write_network_file("wallet-network.toml", self.monitors, self.entries)
+        self.write_network_file("network-without-roles.toml", [], [])
+
+    def write_network_file(self, name: str, monitors: list[Node], entries: list[Node]) -> None:
+        roles = {"peer": self.peers, "monitor": monitors, "entry": entries}
+        arguments = [f"--{role}={node.peer}" for role, nodes in roles.items() for node in nodes]
+        Path(name).unlink(missing_ok=True)
+        run_command(self.options.node, "network-file", "--network=history/network.toml", *arguments, f"--output={name}")

@@ -14,6 +14,10 @@ cases:
   recovery  FACTOR (0.5) times the capacity throughout, and 3 times that load in addition for DURATION
   faults    FACTOR (0.5) times the capacity throughout. For DURATION, a fifth of the peers lose power,
             one is paused, and one repairs a segment. One disk is emptied, and 6 blocks are reorged.
+  entries   finds the capacity with each of --entry-counts machines of one entry. Each machine has its own
+            core and tunnel, so this needs as many further cores.
+  entry-faults
+            FACTOR (1) times the capacity for each entry machine. One is killed, one paused, and both return.
 """
 VARIANTS = {
     "retry": "apps retry 3 times after retry_after_ms, which shows whether it is true",
@@ -59,6 +63,7 @@ class Options:
     block_count: int
     packet_cost: float
     link_packets: float
+    entry_counts: list[int]
     history_directory: Path | None
     output_directory: Path | None
     node_arguments: str
@@ -87,6 +92,12 @@ def parse_options(cases: list[str]) -> Options:
     for name, (value_type, default, quick_default, text) in SCALED_OPTIONS.items():
         flag = "--" + name.replace("_", "-")
         parser.add_argument(flag, type=value_type, help=f"{text} (default: {default}; quick: {quick_default})")
+    parser.add_argument(
+        "--entry-counts",
+        type=lambda text: [int(word) for word in text.split(",")],
+        default="1,2,4,8",
+        help="(default: %(default)s)",
+    )
     parser.add_argument("--history-directory", type=resolve_path, help="the output of `generate`, to use again")
     parser.add_argument("--output-directory", type=resolve_path, help="a new directory that keeps logs and histories")
     parser.add_argument("--node-arguments", default="", help="for each `node`")

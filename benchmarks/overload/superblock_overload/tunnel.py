@@ -14,8 +14,10 @@ import subprocess
 import time
 import zlib
 from collections import deque
+from collections.abc import MutableSequence
 from contextlib import ExitStack
 from pathlib import Path
+from typing import cast
 
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 NODE_PREFIX = bytes([10, 1])
@@ -61,45 +63,53 @@ class Tunnel:
     def __init__(self, packet_seconds: float, link_rate: float, maps_addresses: bool, drops_relays: bool) -> None:
         self._packet_seconds, self._link_rate = packet_seconds, link_rate
         self._maps_addresses, self._drops_relays = maps_addresses, drops_relays
-        self._counts = multiprocessing.RawArray("q", len(COUNTER_NAMES))
+        # By device, the totals of COUNTER_NAMES.
+        self._counts: dict[str, MutableSequence[int]] = {}
         # By the last byte of a node's address.
         self.is_offline = multiprocessing.RawArray("b", 256)
-        self._device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-        fcntl.ioctl(self._device, TUNSETIFF, struct.pack("16sH22x", b"tunnel", TUN_WITHOUT_HEADER))
-        queue_length = int(QUEUE_SECONDS / (BASE_PACKET_SECONDS + packet_seconds))
         commands = f"""link set lo up
-            link set tunnel txqueuelen {queue_length} up
             address add {socket.inet_ntoa(DEFAULT_ADDRESS)}/8 dev lo
-            route add 10.0.0.0/8 dev tunnel src {socket.inet_ntoa(DEFAULT_ADDRESS)} table 100
             rule add priority 1 from 127.0.0.0/8 lookup local
-            rule add priority 2 iif lo to 10.0.0.0/8 lookup 100
-            rule add priority 3 lookup local
+            rule add priority 4 lookup local
             rule delete priority 0"""
         subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
-        # A queueing discipline would block the senders' sockets, and not drop.
-        subprocess.run(["tc", "qdisc", "replace", "dev", "tunnel", "root", "noqueue"], check=True)
         Path("/proc/sys/net/ipv4/conf/all/accept_local").write_text("1")
 
-    def start_process(self, core: int, stack: ExitStack) -> int:
-        """Returns the process id."""
-        process = multiprocessing.get_context("fork").Process(target=self._forward_packets, args=(core,))
+    def start_process(self, core: int, stack: ExitStack, host: str | None = None) -> int:
+        """Forwards the packets of `host`, or all others, on `core`. Returns the process id."""
+        name, table = f"tunnel{len(self._counts)}", 100 + len(self._counts)
+        device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", name.encode(), TUN_WITHOUT_HEADER))
+        self._counts[name] = cast(MutableSequence[int], multiprocessing.RawArray("q", len(COUNTER_NAMES)))
+        rules = [f"2 to {host}", f"2 from {host}"] if host else ["3 to 10.0.0.0/8"]
+        commands = [
+            f"link set {name} txqueuelen {int(QUEUE_SECONDS / (BASE_PACKET_SECONDS + self._packet_seconds))} up",
+            f"route add 10.0.0.0/8 dev {name} src {socket.inet_ntoa(DEFAULT_ADDRESS)} table {table}",
+            *(f"rule add priority {rule} iif lo lookup {table}" for rule in rules),
+        ]
+        subprocess.run(["ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+        # A queueing discipline would block the senders' sockets, and not drop.
+        subprocess.run(["tc", "qdisc", "replace", "dev", name, "root", "noqueue"], check=True)
+        arguments = (core, device, self._counts[name])
+        process = multiprocessing.get_context("fork").Process(target=self._forward_packets, args=arguments)
         process.start()
         stack.callback(process.kill)
         assert process.pid
         return process.pid
 
-    def read_counts(self) -> list[int]:
-        """Returns the totals of COUNTER_NAMES. A packet that the device's full queue drops counts only as dropped."""
-        counts = list(self._counts)
-        row = next(line for line in Path("/proc/net/dev").read_text().splitlines() if "tunnel:" in line)
-        counts[DROPPED] += int(row.split(":")[1].split()[11])
+    def read_counts(self, device_count: int | None = None) -> list[int]:
+        """Returns the totals of COUNTER_NAMES on the first devices. What a full queue drops counts only as dropped."""
+        names = list(self._counts)[:device_count]
+        counts = [sum(values) for values in zip(*(self._counts[name] for name in names), strict=True)]
+        rows = [line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()]
+        counts[DROPPED] += sum(int(row[1].split()[11]) for row in rows if row[0].strip() in names)
         return counts
 
-    def _forward_packets(self, core: int) -> None:
+    def _forward_packets(self, core: int, device: int, counts: MutableSequence[int]) -> None:
         os.sched_setaffinity(0, [core])
         # The tunnel precedes the nodes, as a kernel's packet processing does.
         os.nice(-10)
-        device, counts, is_offline = self._device, self._counts, self.is_offline
+        is_offline = self.is_offline
         phone_queue: deque[tuple[float, bytes]] = deque()
         node_queue: deque[tuple[float, bytes]] = deque()
         link_free_time = 0.0

@@ -48,7 +48,7 @@ impl CallEvidence {
     /// The peer of `announcement` is asked in addition to the uniform draw, and its claim stands.
     pub fn new(announcement: Option<&Announcement>) -> Self {
         let mut evidence = Self::default();
-        if let Some(Announcement { peer, claim, .. }) = announcement {
+        if let Some(Announcement { peer, claim, is_from_entry: false, .. }) = announcement {
             (evidence.addresses, evidence.polled_claim) =
                 (vec![peer.clone()], Some((peer.key, claim.clone())));
         }

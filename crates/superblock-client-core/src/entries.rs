@@ -107,6 +107,10 @@ impl EntrySearch {
         self.rejected_machines.insert(endpoint);
     }
 
+    pub(crate) fn restore_entry(&mut self, endpoint: Endpoint) {
+        self.rejected_machines.remove(&endpoint);
+    }
+
     pub(crate) fn is_rejected(&self, endpoint: Endpoint) -> bool {
         self.rejected_machines.contains(&endpoint)
     }

@@ -14,5 +14,6 @@ mod scheduler;
 pub mod state;
 pub mod sync;
 pub mod wallet;
+mod websocket_search;
 
 pub use requests::{Action, Allowance, ConnectionId, Input, StateMachine, Tickets, Traffic, TrafficBudget};

@@ -11,15 +11,10 @@ use futures_util::future::BoxFuture;
 use superblock_client_core::sync::Transport;
 pub(crate) use superblock_client_core::wallet::{create_generator, draw_seed};
 use superblock_net::dial::{Resolver, get_absolute_resolver};
+pub use superblock_net::websocket::Stream;
 use superblock_wire::PeerAddress;
-use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::datagram_socket::{DatagramSocket, UdpSockets};
-
-/// A byte stream to a peer.
-pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// Opens a stream to a peer. The client authenticates and encrypts what it carries. A failed lookup must have the
 /// kind `NotFound`, so that it does not count against the peer.

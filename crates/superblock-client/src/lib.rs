@@ -38,7 +38,7 @@ pub use superblock_client_core::wallet::ProcessLocal;
 pub use superblock_client_core::{
     query::{BlockStatus, Confirmation, Payment, PaymentEvent, PaymentEventKind, PaymentStatus},
     state::{BlockId, Reorg, SendStatus, SentPayment},
-    sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason},
+    sync::{ForkReport, PeerOutcome, SyncOptions, Transport, UndecidedReason, WebSocketUse},
     wallet::{
         BlockCheck, BlocksReport, Carrier, ClientError, FollowUpdate, NetworkFailure, PaymentReport,
         PaymentsReport, PeerSummary, Phase, Progress, ProgressListener, Refusal, SendOptions, SendReport,

@@ -5,7 +5,7 @@ use std::{convert::Infallible, time::Duration};
 use superblock_chain::Consensus;
 use superblock_client_core::{
     Action, Input, StateMachine, TrafficBudget,
-    sync::{CandidateList, Endpoint, StoredChain, SyncMachine, SyncOptions, Transport},
+    sync::{Candidate, CandidateList, Endpoint, StoredChain, SyncMachine, SyncOptions, Transport},
     wallet::{self, Flag, Platform},
 };
 use superblock_wire::{PeerAddress, Roles};
@@ -54,6 +54,10 @@ impl wallet::Session for Session {
 
     fn build_candidate_list(&self) -> CandidateList {
         self.build_candidate_list()
+    }
+
+    fn list_candidates(&self) -> Vec<Candidate> {
+        self.list_candidates()
     }
 
     fn get_address(&self, endpoint: Endpoint) -> &PeerAddress {

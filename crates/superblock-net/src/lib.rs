@@ -8,6 +8,8 @@ pub mod dial;
 #[cfg(not(target_family = "wasm"))]
 mod stored_file;
 pub mod transport;
+#[cfg(not(target_family = "wasm"))]
+pub mod websocket;
 
 #[cfg(not(target_family = "wasm"))]
 pub use atomic_file::{

@@ -51,6 +51,8 @@ pub struct SyncSetup {
     pub monitors: Vec<SimulatedMonitor>,
     /// The nodes that are listed only as entries; none by default.
     pub entries: Vec<SimulatedPeer>,
+    /// The number of the last `entries` that are listed only by a WebSocket address. Give them a `connect_delay` for TLS.
+    pub websocket_count: usize,
     /// The client's settings.
     pub options: SyncOptions,
     /// Whether the client plans and retries at random, so that only its verifier prevents a wrong tip.
@@ -87,6 +89,7 @@ impl SyncSetup {
             peers,
             monitors: Vec::new(),
             entries: Vec::new(),
+            websocket_count: 0,
             options: SyncOptions::default(),
             uses_random_policy: false,
             stored: None,
@@ -149,9 +152,9 @@ impl SyncSetup {
         let list = CandidateList {
             peers: candidates,
             monitors,
-            entries: others.collect(),
-            version: None,
-            is_shuffled: false,
+            entries: others.by_ref().take(self.entries.len() - self.websocket_count).collect(),
+            websocket_entries: others.collect(),
+            ..CandidateList::default()
         };
         create(self.consensus.clone(), options, list, stored, unix_time, random.random())
     }

@@ -54,6 +54,11 @@ impl Roles {
         self.entries.iter().filter_map(EntryAddress::as_direct_address).cloned().collect()
     }
 
+    /// Returns the entries' `ws://` and `wss://` addresses.
+    pub fn list_websocket_entries(&self) -> Vec<EntryAddress> {
+        self.entries.iter().filter(|entry| entry.websocket.is_some()).cloned().collect()
+    }
+
     /// Removes the monitors and entries that have the key of one of `peers`.
     pub fn remove_peers(&mut self, peers: &[PeerAddress]) {
         let is_kept = |address: &PeerAddress| peers.iter().all(|peer| peer.key != address.key);

@@ -4,7 +4,11 @@
 use std::time::Duration;
 
 use super::{exchanges::Exchanges, protocol::RoundRequests};
-use crate::entries::{Admission, EntrySearch};
+use crate::{
+    entries::{Admission, EntrySearch},
+    sync::{CandidateList, Endpoint, Transport},
+    websocket_search::WebSocketSearch,
+};
 
 /// What the call may do. Times are the driver's.
 pub(super) enum EntryState {
@@ -16,7 +20,8 @@ pub(super) enum EntryState {
 }
 
 pub(super) struct EntryStep {
-    pub(super) search: EntrySearch,
+    search: EntrySearch,
+    websockets: WebSocketSearch,
     order: Vec<usize>,
     /// Whether a due ticket has been presented on a connection. A node books a call only then, and can defer it again.
     has_presented_ticket: bool,
@@ -25,10 +30,25 @@ pub(super) struct EntryStep {
 impl EntryStep {
     /// The handler contacts the peers in the same `order`, so that it can use the entry's connection.
     pub(super) fn new(exchanges: &mut Exchanges, order: Vec<usize>) -> Self {
-        let list = exchanges.setup.candidates.clone().into();
-        let mut search = EntrySearch::new(&list, true, &mut exchanges.generator);
+        let (setup, generator) = (&exchanges.setup, &mut exchanges.generator);
+        let websockets = WebSocketSearch::new(&exchanges.requests.table, setup.websocket_use, generator);
+        let mut peers = setup.candidates.clone();
+        peers.drain(setup.websocket_entries.clone());
+        let (list, uses_datagrams) = (CandidateList::from(peers), setup.transport == Transport::Datagrams);
+        let mut search = EntrySearch::new(websockets.select_direct_list(&list), uses_datagrams, generator);
         search.order.prefer_nodes(&order);
-        Self { search, order, has_presented_ticket: false }
+        Self { search, websockets, order, has_presented_ticket: false }
+    }
+
+    pub(super) fn add_replicas(&mut self, peer: usize, replica_count: usize) {
+        self.search.order.add_replicas(peer, replica_count);
+        self.websockets.add_replicas(peer, replica_count);
+    }
+
+    /// Returns the machines that replace the peers, if the call has reached only WebSocket entries.
+    pub(super) fn finish(mut self, exchanges: &mut Exchanges) -> Vec<Endpoint> {
+        self.websockets.cancel_hellos(&mut exchanges.requests);
+        self.websockets.list_query_entries(&exchanges.requests.table, &self.search)
     }
 
     pub(super) fn advance(&mut self, exchanges: &mut Exchanges) -> EntryState {
@@ -36,7 +56,12 @@ impl EntryStep {
             return EntryState::Pending(None);
         }
         let (now, deadline) = (exchanges.get_clock().elapsed(), exchanges.setup.deadline);
-        let admission = self.search.seek_entry(&mut exchanges.requests, &mut exchanges.scheduler, deadline);
+        let admission = self.websockets.seek_entry(
+            &mut self.search,
+            &mut exchanges.requests,
+            &mut exchanges.scheduler,
+            deadline,
+        );
         let RoundRequests { table, protocol } = &exchanges.requests;
         let due_time = self.search.find_ticket(table, &protocol.timeouts).map(|(due_time, _)| due_time);
         let has_presented_ticket = std::mem::take(&mut self.has_presented_ticket);
@@ -64,7 +89,8 @@ impl EntryStep {
             Admission::Overloaded { due_time } => EntryState::Overloaded(due_time),
             // Silence can be an overload, to which connects would add. But only they tell why the device has no network.
             Admission::Pending
-                if self.search.is_offline(table) || (due_time.is_none() && 4 * now >= deadline) =>
+                if (self.search.is_offline(table) && !self.websockets.may_succeed())
+                    || (due_time.is_none() && 4 * now >= deadline) =>
             {
                 self.search.cancel_hellos(&mut exchanges.requests);
                 EntryState::Admitted(Vec::new())

@@ -4,6 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -21,7 +22,7 @@ use super::protocol::{
 use crate::{
     requests::{Allowance, Carrier, Input, PlainRequest, RequestTable, TrafficBudget},
     scheduler::{BUSY_DELAY, LinkProfile, Need, Priority, Scheduler},
-    sync::{Candidate, ConnectionFailure, Transport},
+    sync::{Candidate, ConnectionFailure, Transport, WebSocketUse},
 };
 
 /// Allows a reconnect on a slow link.
@@ -44,6 +45,10 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(3);
 pub struct QuerySetup {
     /// The peers that the handler's indexes refer to.
     pub candidates: Vec<Candidate>,
+    /// The indexes of those that are WebSocket entries, and when a call without a sync tries them.
+    pub websocket_entries: Range<usize>,
+    /// See `websocket_entries`.
+    pub websocket_use: WebSocketUse,
     /// The limit on the whole machine.
     pub deadline: Duration,
     /// How peers can be reached. Only hellos and polls travel by datagram.
@@ -192,7 +197,8 @@ impl Exchanges {
 
     /// Asks for a claim and the known tips. By datagram, each machine is asked once, and only the deadline ends the wait.
     pub(super) fn open_poll(&mut self, endpoint: Endpoint, nonce: Nonce, needs_signature: bool) {
-        let datagram_nonce = (self.setup.transport == Transport::Datagrams).then_some(nonce);
+        let is_direct = !self.requests.table.is_websocket(endpoint);
+        let datagram_nonce = (self.setup.transport == Transport::Datagrams && is_direct).then_some(nonce);
         let first_message =
             if needs_signature { FirstMessage::Claim } else { FirstMessage::ClaimWithKnownTips };
         self.requests.protocol.claim_nonce = needs_signature.then_some(nonce);
@@ -262,7 +268,8 @@ impl Exchanges {
         minimum_timeout: Duration,
     ) -> Self {
         let mut generator = StdRng::from_seed(setup.seed);
-        let table = RequestTable::new(generator.random(), &setup.candidates, setup.budget.clone(), allowance);
+        let table = RequestTable::new(generator.random(), &setup.candidates, setup.budget.clone(), allowance)
+            .with_websocket_entries(setup.websocket_entries.clone());
         let profile = LinkProfile { minimum_timeout, ..LinkProfile::default() };
         Self {
             requests: RoundRequests {

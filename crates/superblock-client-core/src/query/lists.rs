@@ -40,6 +40,8 @@ pub enum ListTrigger<'a> {
     /// A call with these peers has failed. They may never learn of a rollback or of an updated app's list, so the given
     /// machines of the network file are asked too.
     Failure(&'a [PeerReport], Vec<Endpoint>),
+    /// A sync with these peers has reached only the given entries. They must deliver a version that most peers do not exceed.
+    Entries(&'a [PeerReport], &'a [Endpoint]),
 }
 
 /// What the requests of the next or current step ask for.
@@ -105,7 +107,10 @@ impl<'a> ListUpdate<'a> {
             peers_with_roles: BTreeSet::new(),
             newest_list: None,
         };
-        if let ListTrigger::VerifiedSync(reports) | ListTrigger::Failure(reports, _) = trigger {
+        if let ListTrigger::VerifiedSync(reports)
+        | ListTrigger::Failure(reports, _)
+        | ListTrigger::Entries(reports, _) = trigger
+        {
             let answers = reports
                 .iter()
                 .filter(|report| report.tip.is_some())
@@ -120,6 +125,13 @@ impl<'a> ListUpdate<'a> {
             }
             ListTrigger::Hello(..) => {}
             ListTrigger::Attestations(sources) => update.add_sources(sources.to_vec()),
+            ListTrigger::Entries(_, entries) => {
+                let mut versions = Vec::from_iter(update.answers.drain(..).map(|(_, version)| version));
+                versions.sort_unstable();
+                let fallback = requirement.minimum_version * u64::from(!update.accepts_any_version);
+                let version = versions.get(versions.len() / 2).copied().unwrap_or(fallback);
+                update.add_sources(entries.iter().map(|entry| (*entry, version)));
+            }
             ListTrigger::VerifiedSync(_) => update.select_sources(),
             ListTrigger::Failure(reports, shipped) => {
                 update.add_sources(update.answers.clone());

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     requests::{Action, Allowance, ConnectionId, Input, StateMachine},
-    sync::{DRAIN_TIMEOUT_COUNT, SyncMachine, Transport},
+    sync::{DRAIN_TIMEOUT_COUNT, Endpoint, SyncMachine, Transport},
 };
 
 /// The subject of the queries.
@@ -26,8 +26,8 @@ pub trait QueryHandler {
         None
     }
 
-    /// Runs after the admission by that entry, with the peers that have missed their hellos.
-    fn handle_admission(&mut self, _silent_peers: &[usize]) {}
+    /// Runs after the admission by that entry, with the peers that have missed their hellos. Any `entries` replace the peers.
+    fn handle_admission(&mut self, _silent_peers: &[usize], _entries: &[Endpoint]) {}
 
     /// Handles one response.
     fn handle_answer(&mut self, exchanges: &mut Exchanges, answer: Answer);
@@ -90,8 +90,8 @@ impl<'a, H: QueryHandler> QueryMachine<'a, H> {
         on_wait: &'a (dyn Fn(Duration) + Sync),
     ) -> Self {
         // Without datagrams a hello costs as much as the handler's own connections, which carry one too.
-        let entry_peers =
-            handler.list_entry_peers().filter(|_| sync.is_none() && setup.transport == Transport::Datagrams);
+        let needs_hello = setup.transport == Transport::Datagrams || !setup.websocket_entries.is_empty();
+        let entry_peers = handler.list_entry_peers().filter(|_| sync.is_none() && needs_hello);
         let minimum_timeout = match &sync {
             _ if setup.transport == Transport::Proxy => SHORT_QUERY_TIMEOUT,
             Some(sync) => sync.get_retransmission_timeout(),
@@ -134,7 +134,9 @@ impl<'a, H: QueryHandler> QueryMachine<'a, H> {
         let (mut due_time, now) = (None, self.exchanges.get_clock().elapsed());
         if let Some(mut step) = self.entry_step.take() {
             match step.advance(&mut self.exchanges) {
-                EntryState::Admitted(silent_peers) => self.handler.handle_admission(&silent_peers),
+                EntryState::Admitted(silent_peers) => {
+                    self.handler.handle_admission(&silent_peers, &step.finish(&mut self.exchanges))
+                }
                 EntryState::Pending(time) => (self.entry_step, due_time) = (Some(step), time),
                 EntryState::Overloaded(time) => return self.exchanges.refused_due_time = Some(time),
             }
@@ -186,7 +188,7 @@ impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
         self.add_evidence(&input);
         if let (Some(step), Input::ReplicaCount { peer, count }) = (&mut self.entry_step, &input) {
-            step.search.order.add_replicas(*peer, *count);
+            step.add_replicas(*peer, *count);
         }
         let wait_end = self.due_time.unwrap_or_default().min(now);
         self.queued_duration += wait_end.saturating_sub(self.exchanges.get_clock().elapsed());

@@ -51,6 +51,8 @@ pub struct Offer {
     pub asked_peers: BTreeSet<usize>,
     /// Whether a connection has been given the transactions.
     pub is_transmitted: bool,
+    /// The WebSocket entries that have replaced the peers in the last run.
+    pub entries: Vec<Endpoint>,
 }
 
 impl Offer {
@@ -100,7 +102,7 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
         unasked_peers.sort_by_key(|peer| !offer.awaits_every_peer && peers.unreliable_peers.contains(peer));
         unasked_peers.truncate(MAXIMUM_GROUP_COUNT * group_size);
         unasked_peers.retain(|peer| !offer.list_unanswered(*peer).is_empty());
-        Self {
+        let mut run = Self {
             offer,
             peers,
             request_permission,
@@ -110,12 +112,25 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
             unasked_peers: unasked_peers.into(),
             open_peers: BTreeMap::new(),
             upload_durations: Vec::new(),
+        };
+        run.replace_peers(peers.entries);
+        run
+    }
+
+    /// Makes `entries` the only group, unless it is empty.
+    fn replace_peers(&mut self, entries: &[Endpoint]) {
+        self.offer.entries = entries.to_vec();
+        if !entries.is_empty() {
+            let peers = entries.iter().map(|entry| entry.peer);
+            self.unasked_peers = peers.filter(|peer| !self.offer.list_unanswered(*peer).is_empty()).collect();
+            self.group_size = entries.len();
         }
     }
 
     fn contact_peers(&mut self, exchanges: &mut Exchanges, peer_count: usize) {
         for peer in self.unasked_peers.drain(..peer_count.min(self.unasked_peers.len())) {
-            exchanges.open(Endpoint { peer, replica: 0 }, None, None);
+            let entry = self.offer.entries.iter().copied().find(|entry| entry.peer == peer);
+            exchanges.open(entry.unwrap_or(Endpoint { peer, replica: 0 }), None, None);
             self.open_peers.insert(peer, None);
             self.offer.asked_peers.insert(peer);
         }
@@ -198,7 +213,8 @@ impl<F: FnMut(&[Hash]) -> UploadPermission> QueryHandler for OfferRun<'_, F> {
         Some(self.unasked_peers.iter().copied().collect())
     }
 
-    fn handle_admission(&mut self, silent_peers: &[usize]) {
+    fn handle_admission(&mut self, silent_peers: &[usize], entries: &[Endpoint]) {
+        self.replace_peers(entries);
         self.unasked_peers.make_contiguous().sort_by_key(|peer| silent_peers.contains(peer));
     }
 

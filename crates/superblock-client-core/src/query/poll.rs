@@ -21,6 +21,8 @@ pub struct Announcement {
     pub work: Work,
     /// Whether the peer says that it is loaded.
     pub is_busy: bool,
+    /// An entry is not drawn, and its claim does not stand.
+    pub(crate) is_from_entry: bool,
     /// `None` unless it is authentic and has a valid header.
     pub(crate) claim: Option<StandingClaim>,
 }
@@ -57,6 +59,7 @@ impl Poll {
             peer: peer.clone(),
             work: claim.tip.header.work,
             is_busy,
+            is_from_entry: false,
             claim: authentic.and_then(|(claim, details)| {
                 let standing = StandingClaim::new(consensus, peer.key, &claim, details.as_ref())?
                     .with_complaint(complaint);

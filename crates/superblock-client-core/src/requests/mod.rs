@@ -16,6 +16,7 @@ mod round_trip;
 mod streams;
 #[cfg(test)]
 mod tests;
+mod websockets;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -200,6 +201,7 @@ pub(crate) struct RequestTable {
     sent_datagrams: Vec<SentDatagram>,
     /// The key and the replica count of each node.
     keys: Vec<(PublicKey, usize)>,
+    websocket_entries: std::ops::Range<usize>,
     machines: BTreeMap<Endpoint, Machine>,
     plain_replies: BTreeMap<RequestId, (Carrier, Vec<u8>)>,
     /// The requests for attestations that machines have accepted with a hello, until the caller takes them.
@@ -244,6 +246,7 @@ impl RequestTable {
             entries: BTreeMap::new(),
             sent_datagrams: Vec::new(),
             keys: nodes.into_iter().map(|node| (node.key, node.replica_count)).collect(),
+            websocket_entries: 0..0,
             machines: BTreeMap::new(),
             plain_replies: BTreeMap::new(),
             accepted_attachments: Vec::new(),
@@ -381,6 +384,7 @@ impl RequestTable {
         endpoint: Endpoint,
         form: Option<DatagramForm>,
     ) -> &mut Entry {
+        let form = form.filter(|_| !self.is_websocket(endpoint));
         let (uses_datagrams, now) = (form.is_some(), timeouts.clock().now());
         let DatagramForm { nonce, data } = form.unwrap_or(DatagramForm { nonce: None, data: None });
         let (tip, parts) = data.unzip();

@@ -94,6 +94,7 @@ pub(super) fn encode_state(state: &State, ledger: &SendLedger, consensus: &Conse
             ledger.tip_notice,
             &ledger.state_recovery,
             &state.peer_memory.excluded_keys,
+            state.prefers_websocket,
         ),
     };
     let content = [MAGIC, &[FORMAT_VERSION], &encode(&body)].concat();
@@ -112,8 +113,8 @@ pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State
         Some((3, body)) => convert_body(decode(body)?, consensus, |state, old| convert_version_3(state, old)),
         Some((4, body)) => convert_body(decode(body)?, consensus, |_, old| convert_version_4(old)),
         Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus, |state, fields| {
-            let (sends, tip_notice, state_recovery, excluded_keys) = fields;
-            state.peer_memory.excluded_keys = excluded_keys;
+            let (sends, tip_notice, state_recovery, excluded_keys, prefers_websocket) = fields;
+            (state.peer_memory.excluded_keys, state.prefers_websocket) = (excluded_keys, prefers_websocket);
             SendLedger { chain: None, sends, tip_notice, state_recovery }
         }),
         Some((&version, _)) => Err(FormatError::Version(version)),
@@ -142,7 +143,7 @@ fn convert_body<L>(
     let Body { genesis_hash, chain, peer_memory, peer_list, is_udp_blocked, remainder } = body;
     check_network(genesis_hash, consensus)?;
     let chain = chain.map(|fields| fields.verify_chain(consensus)).transpose()?;
-    let mut state = State { chain, peer_memory, peer_list, is_udp_blocked };
+    let mut state = State { chain, peer_memory, peer_list, is_udp_blocked, prefers_websocket: false };
     let ledger = convert_ledger(&mut state, remainder);
     Ok((state, ledger))
 }

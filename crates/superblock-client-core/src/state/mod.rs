@@ -38,6 +38,8 @@ pub struct State {
     pub peer_list: Option<SignedList>,
     /// Whether the last sync that sent datagrams was verified although none was answered.
     pub is_udp_blocked: bool,
+    /// Whether the last answered call has reached only WebSocket entries.
+    pub prefers_websocket: bool,
 }
 
 /// A signed list as it was received. Each use verifies it, because the network file's publisher can change.
@@ -103,6 +105,7 @@ impl State {
         }
         merge_field(&mut self.peer_memory, &base.peer_memory, &current.peer_memory);
         merge_field(&mut self.is_udp_blocked, &base.is_udp_blocked, &current.is_udp_blocked);
+        merge_field(&mut self.prefers_websocket, &base.prefers_websocket, &current.prefers_websocket);
     }
 }
 

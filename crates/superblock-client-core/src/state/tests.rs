@@ -53,6 +53,7 @@ fn released_state_opens_and_every_field_survives_a_save() {
     (chain.reference_difficulty, chain.audit) = (u128::MAX, Some(RememberedAudit { anchor: tip, work: 7 }));
     state.peer_memory.record_list_failure(PublicKey([1; 32]), 5);
     (state.peer_list, state.is_udp_blocked) = (Some(SignedList { version: 9, bytes: vec![1, 2] }), true);
+    state.prefers_websocket = true;
     let mut sends = Sends::default();
     sends.begin_attempt(tip.hash, &[3], 5).unwrap();
     sends.withdraw_send(Hash::ZERO);

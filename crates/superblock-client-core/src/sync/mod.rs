@@ -38,6 +38,7 @@ use crate::requests::TrafficBudget;
 pub use crate::{
     peers::{PeerMemory, draw_peers},
     requests::{Action, ConnectionId, Input, StateMachine},
+    websocket_search::WebSocketUse,
 };
 
 /// The timeouts that end a suspended sync. A whole pass over the driver's sockets lies between two of them.

@@ -5,6 +5,8 @@ use std::time::Duration;
 use superblock_chain::Work;
 use superblock_verifier::Policy;
 
+use super::WebSocketUse;
+
 /// The circuits of a proxy differ, so a fast peer shows nothing about the others.
 const PROXY_TIMEOUT_FACTOR: u32 = 5;
 
@@ -62,6 +64,8 @@ pub struct SyncOptions {
     /// Whether [`Transport::Streams`] has been chosen only because UDP was blocked before. A silent machine is then asked by
     /// datagram too before its window closes.
     pub defers_datagrams: bool,
+    /// When the `ws://` and `wss://` addresses of listed entries are tried.
+    pub websocket_use: WebSocketUse,
 }
 
 impl Default for SyncOptions {
@@ -84,6 +88,7 @@ impl Default for SyncOptions {
             transport: Transport::default(),
             has_used_datagrams: false,
             defers_datagrams: false,
+            websocket_use: WebSocketUse::default(),
         }
     }
 }

@@ -203,7 +203,10 @@ impl<P: Platform> Attempt<'_, P> {
             self.context.evidence.sync.as_deref_mut(),
             Progress { phase: Phase::Confirming, ..self.progress },
         );
-        let peers = queries.select_peers(&outcome.peers, &state.peer_memory);
+        let peers = QueryPeers {
+            entries: &outcome.query_entries,
+            ..queries.select_peers(&outcome.peers, &state.peer_memory)
+        };
         let tracked_sends =
             send_check.checked_sends.iter().filter(|_| !call.hides_sends).map(|(id, block)| (*id, *block));
         let payments: Vec<_> = call.search.payments.iter().copied().chain(tracked_sends).collect();
@@ -248,9 +251,10 @@ impl<P: Platform> Attempt<'_, P> {
                 self.has_resent = queries.round_trip_count > round_trip_count;
             }
             let trigger = match outcome.result {
-                Ok(_) => ListTrigger::VerifiedSync(&outcome.peers),
                 Err(UndecidedReason::Overloaded) => return Ok(()),
                 Err(_) if !has_drawn => return Ok(()),
+                _ if !peers.entries.is_empty() => ListTrigger::Entries(&outcome.peers, peers.entries),
+                Ok(_) => ListTrigger::VerifiedSync(&outcome.peers),
                 Err(_) => queries.draw_shipped_sources(&run.list, &outcome.peers),
             };
             queries.update_list(state, trigger).await

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_chain::Hash;
-use superblock_wire::Challenge;
+use superblock_wire::{Challenge, EntryAddress};
 
 use super::{
     BlockCheck, BlocksReport, ClientError, Flag, PaymentReport, PaymentsReport, Platform, SyncReport, Wallet,
@@ -30,6 +30,8 @@ pub(super) struct CallResult {
     pub(super) search_results: SearchResults,
     /// Those of the monitors, for a follower's polls.
     pub(super) challenges: Vec<Challenge>,
+    /// Unless it is empty, a follower polls these instead of the peers.
+    pub(super) websocket_entries: Vec<EntryAddress>,
 }
 
 impl<P: Platform> Wallet<P> {
@@ -103,6 +105,7 @@ impl<P: Platform> Wallet<P> {
                 sync: report,
                 search_results: SearchResults::default(),
                 challenges: Vec::new(),
+                websocket_entries: Vec::new(),
             });
         };
         state_cache.known_sends.remove_sends(&std::mem::take(&mut self.lock_own_notices().send_ids));
@@ -171,6 +174,12 @@ impl<P: Platform> Wallet<P> {
                 sync: report,
                 search_results,
                 challenges: context.evidence.list_challenges(),
+                websocket_entries: match &state_cache.state {
+                    state if state.prefers_websocket => {
+                        self.get_list_rules().select_list(state).roles.list_websocket_entries()
+                    }
+                    _ => Vec::new(),
+                },
             });
         }
     }

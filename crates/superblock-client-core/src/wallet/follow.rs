@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use futures_lite::future::or;
 use rand::{Rng, seq::IndexedRandom};
 use superblock_chain::BlockReference;
-use superblock_wire::{Challenge, NonceSeed, PeerAddress, PublicKey};
+use superblock_wire::{Challenge, EntryAddress, NonceSeed, PublicKey};
 
 use super::{
     ClientError, Flag, FollowUpdate, Platform, Session, SyncReport, Wallet, Watchlist, attempt::Call,
@@ -48,7 +48,7 @@ pub struct Follower<P: Platform> {
     /// The undecided syncs in a row.
     failure_count: u32,
     /// The peers of the last sync that may be polled.
-    poll_peers: Vec<PeerAddress>,
+    poll_peers: Vec<EntryAddress>,
     /// Those that the monitors gave to the last sync.
     challenges: Vec<Challenge>,
     missed_poll_count: u32,
@@ -79,19 +79,20 @@ impl<P: Platform> Wallet<P> {
     /// Returns `None` if `peer`, the only one of `session`, does not answer.
     async fn poll_peer(
         &self,
-        peer: &PeerAddress,
+        peer: &EntryAddress,
         session: &mut P::Session,
         interruption: &Flag,
         challenges: Vec<Challenge>,
     ) -> Option<Announcement> {
         let mut queries = Queries::new(self, session, Duration::MAX, interruption)
             .with_state(&self.get_state_cache().lock().await.state);
-        if queries.transport == Transport::Datagrams {
+        if queries.transport == Transport::Datagrams && peer.websocket.is_none() {
             queries.deadline = self.get_time() + SHORT_QUERY_TIMEOUT;
         }
         let mut poll = Poll::new(NonceSeed { salt: create_generator().random(), challenges });
         let _ = queries.run_handler(&mut poll).await;
-        poll.finish(&self.network.consensus, peer)
+        let announcement = poll.finish(&self.network.consensus, &peer.node)?;
+        Some(Announcement { is_from_entry: peer.websocket.is_some(), ..announcement })
     }
 }
 
@@ -179,7 +180,7 @@ impl<P: Platform> Follower<P> {
             };
             let result = self.client.run_call(call, self.timeout).await;
             self.next_sync_time = compute_wake_time(&self.client, self.interval);
-            let CallResult { sync, search_results, challenges } = result?;
+            let CallResult { sync, search_results, challenges, websocket_entries } = result?;
             self.challenges = challenges;
             self.byte_count += sync.byte_count;
             let (payments, events, has_new_status) =
@@ -188,7 +189,7 @@ impl<P: Platform> Follower<P> {
                 .result
                 .as_ref()
                 .map_or(true, |verified| Some(verified.tip) != self.last_tip || verified.reorg.is_some());
-            self.schedule_sync(&sync);
+            self.schedule_sync(&sync, websocket_entries);
             self.client.stage_update(|ledger| self.known_sends.record_report(ledger, &sync.sends));
             let has_changed_send = sync.sends != self.last_sends;
             self.last_sends = sync.sends.iter().filter(|send| !send.is_stable).copied().collect();
@@ -206,7 +207,7 @@ impl<P: Platform> Follower<P> {
         }
     }
 
-    fn schedule_sync(&mut self, report: &SyncReport) {
+    fn schedule_sync(&mut self, report: &SyncReport, mut websocket_entries: Vec<EntryAddress>) {
         let (tip, now) = (report.result.as_ref().ok().map(|verified| verified.tip), self.client.get_time());
         if let Some(key) = self.announcement.take().map(|announcement| announcement.peer.key) {
             // A peer that is catching up, or that another one kept from winning, has polled truthfully.
@@ -235,7 +236,12 @@ impl<P: Platform> Follower<P> {
             let is_current = matches!(peer.outcome, PeerOutcome::Agreed | PeerOutcome::Behind);
             (is_offline || is_current) && !self.penalties.contains_key(&peer.peer.key)
         });
-        self.poll_peers = peers.map(|peer| peer.peer.clone()).collect();
+        self.poll_peers = if websocket_entries.is_empty() {
+            peers.map(|peer| peer.peer.clone().into()).collect()
+        } else {
+            websocket_entries.retain(|entry| !self.penalties.contains_key(&entry.node.key));
+            websocket_entries
+        };
         self.failure_count = if tip.is_some() { 0 } else { self.failure_count.saturating_add(1) };
         (self.last_tip, self.missed_poll_count) = (tip, 0);
         self.next_sync_time = compute_wake_time(&self.client, delay.max(self.interval));
@@ -267,7 +273,10 @@ impl<P: Platform> Follower<P> {
                     .poll_peers
                     .choose(&mut create_generator())
                     .expect("a poll is scheduled only with peers");
-                let mut session = client.create_session(std::slice::from_ref(peer));
+                let mut session = match peer.as_direct_address() {
+                    Some(address) => client.create_session(std::slice::from_ref(address), Vec::new()),
+                    None => client.create_session(&[], vec![peer.clone()]),
+                };
                 let announcement =
                     client.poll_peer(peer, &mut session, &interruption, self.challenges.clone()).await;
                 self.byte_count += session.count_bytes();

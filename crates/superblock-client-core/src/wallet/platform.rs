@@ -59,6 +59,8 @@ pub trait Session {
 
     /// Returns one candidate for each key and role.
     fn build_candidate_list(&self) -> CandidateList;
+    /// Returns the candidates of all roles, and then the added ones, in the order of their indexes.
+    fn list_candidates(&self) -> Vec<Candidate>;
     /// Returns the address under which `endpoint` was listed.
     fn get_address(&self, endpoint: Endpoint) -> &PeerAddress;
     /// Adds a machine, as a replica if its key is known.
@@ -107,11 +109,6 @@ pub trait Session {
         Vec::new()
     }
 
-    /// Returns the candidates of all roles, in the order of their indexes.
-    fn list_candidates(&self) -> Vec<Candidate> {
-        let CandidateList { peers, monitors, entries, .. } = self.build_candidate_list();
-        [peers, monitors, entries].concat()
-    }
     /// Returns the key of the candidate with the index `peer`.
     fn get_key(&self, peer: usize) -> PublicKey {
         self.get_address(Endpoint { peer, replica: 0 }).key

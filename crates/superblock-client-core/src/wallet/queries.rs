@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use superblock_wire::{PeerAddress, PublicKey, Roles};
+use superblock_wire::{EntryAddress, PeerAddress, PublicKey, Roles};
 
 use super::{Flag, NetworkMonitor, PeerSummary, Platform, Progress, Session, SyncReport, Wallet, draw_seed};
 use crate::{
@@ -10,7 +10,7 @@ use crate::{
     peers::PeerMemory,
     query::{QueryHandler, QueryMachine, QueryOutcome, QueryPeers, QuerySetup, Rival, ScoreFetch, Suspended},
     state::State,
-    sync::{PeerOutcome, PeerReport, SyncMachine, Transport},
+    sync::{PeerOutcome, PeerReport, SyncMachine, Transport, WebSocketUse},
 };
 
 pub(super) struct Queries<'a, P: Platform> {
@@ -27,6 +27,7 @@ pub(super) struct Queries<'a, P: Platform> {
     pub(super) queued_duration: Duration,
     /// How the peers can be reached.
     pub(super) transport: Transport,
+    websocket_use: WebSocketUse,
     /// The last event that the call has reported.
     pub(super) progress: Progress,
     /// The peers that delayed a query in this call.
@@ -50,15 +51,17 @@ impl<'a, P: Platform> Queries<'a, P> {
             round_trip_count: 0,
             queued_duration: Duration::ZERO,
             transport: client.platform.select_transport(client.options.sync.transport),
+            websocket_use: client.options.sync.websocket_use,
             progress: Progress::default(),
             slow_keys: BTreeSet::new(),
         }
     }
 
-    /// Uses no datagram if `state` says that UDP is blocked.
+    /// Starts with the carrier that `state` remembers.
     pub(super) fn with_state(self, state: &State) -> Self {
         let is_blocked = state.is_udp_blocked && self.transport == Transport::Datagrams;
-        Self { transport: if is_blocked { Transport::Streams } else { self.transport }, ..self }
+        let transport = if is_blocked { Transport::Streams } else { self.transport };
+        Self { transport, websocket_use: self.websocket_use.apply_state(state), ..self }
     }
 
     /// Returns the peers for the queries after a sync with `reports`. With monitors, the draw cannot continue.
@@ -75,6 +78,7 @@ impl<'a, P: Platform> Queries<'a, P> {
                 false => reports.iter().map(|report| report.peer).collect(),
             },
             unreliable_peers: memory.list_unreliable_peers(&list.peers, unix_time, has_answered),
+            entries: &[],
         }
     }
 
@@ -89,6 +93,8 @@ impl<'a, P: Platform> Queries<'a, P> {
         let start = self.client.get_time();
         let setup = QuerySetup {
             candidates: self.session.list_candidates(),
+            websocket_entries: self.session.build_candidate_list().get_websocket_indexes(),
+            websocket_use: self.websocket_use,
             deadline: self.deadline.saturating_sub(start),
             transport: self.transport,
             budget: self.session.get_budget().clone_at(start),
@@ -116,22 +122,21 @@ fn find_rival(peer: &PeerSummary) -> Option<Rival> {
 }
 
 impl<P: Platform> Wallet<P> {
-    pub(super) fn create_session(&self, peers: &[PeerAddress]) -> P::Session {
-        self.platform.create_session(
-            &self.network.consensus,
-            peers,
-            &Roles::default(),
-            TrafficBudget::default(),
-        )
+    pub(super) fn create_session(&self, peers: &[PeerAddress], entries: Vec<EntryAddress>) -> P::Session {
+        let roles = Roles { entries, ..Roles::default() };
+        self.platform.create_session(&self.network.consensus, peers, &roles, TrafficBudget::default())
     }
 
     /// Asks the peers on lighter forks for their best arguments, and fills in each `fork.peer_score` of
     /// `report` that one of them proves. The report's costs do not include this.
     pub async fn explain_forks(&self, report: &mut SyncReport) {
+        if report.carrier == Some(super::Carrier::WebSocket) {
+            return;
+        }
         let (addresses, rivals): (Vec<_>, Vec<_>) =
             report.peers.iter().filter_map(|peer| Some((peer.peer.clone(), find_rival(peer)?))).unzip();
         let (mut session, mut fetch) =
-            (self.create_session(&addresses), ScoreFetch::new(&self.network.consensus, rivals));
+            (self.create_session(&addresses, Vec::new()), ScoreFetch::new(&self.network.consensus, rivals));
         // The scores that arrived before a suspension remain true.
         let _ =
             Queries::new(self, &mut session, Duration::MAX, &Flag::default()).run_handler(&mut fetch).await;

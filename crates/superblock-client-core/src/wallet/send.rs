@@ -157,7 +157,7 @@ impl<P: Platform> Wallet<P> {
             let mut session = self.platform.create_session(
                 &self.network.consensus,
                 &drawn,
-                &Roles::default(),
+                &Roles { entries: list.roles.list_websocket_entries(), ..Roles::default() },
                 budget.clone(),
             );
             let interruption = Flag::default();
@@ -187,12 +187,18 @@ impl<P: Platform> Wallet<P> {
                 .set_on_event(self.network_change.wait_for_next(), or(run_offer, abort_offer))
                 .await;
             report.queued_duration += queries.queued_duration;
-            if !queries.slow_keys.is_empty() {
-                self.save_changes(deadline, move |state| queries.record_slow_peers(&mut state.peer_memory))
-                    .await;
+            let prefers_websocket = !offer.entries.is_empty();
+            let has_new_carrier = !offer.receipts.is_empty() && prefers_websocket != state.prefers_websocket;
+            if has_new_carrier || !queries.slow_keys.is_empty() {
+                let update_state = move |state: &mut State| {
+                    queries.record_slow_peers(&mut state.peer_memory);
+                    state.prefers_websocket =
+                        if has_new_carrier { prefers_websocket } else { state.prefers_websocket };
+                };
+                self.save_changes(deadline, update_state).await;
             }
             report.byte_count += session.count_bytes();
-            let group_size = self.options.sync.peer_count.min(session.list_candidates().len());
+            let group_size = self.options.sync.peer_count.min(session.build_candidate_list().peers.len());
             match result {
                 Err(Suspended) if !session.has_been_suspended() => {}
                 Err(Suspended) if restart_count < MAXIMUM_SUSPENSION_RESTARTS => {
@@ -204,7 +210,11 @@ impl<P: Platform> Wallet<P> {
                         (Some(UndecidedReason::Overloaded), Some(retry_after));
                     break session;
                 }
-                Ok(_) if has_other_peers && 2 * offer.count_acceptances() <= group_size => {
+                Ok(_)
+                    if has_other_peers
+                        && !prefers_websocket
+                        && 2 * offer.count_acceptances() <= group_size =>
+                {
                     has_other_peers = false;
                     report.byte_count += self.fetch_shipped_list(&mut state, &list, deadline).await;
                     let old_list = std::mem::replace(&mut list, rules.select_list(&state));
@@ -235,7 +245,7 @@ impl<P: Platform> Wallet<P> {
     /// Asks the peers of the network file for a newer list than the stored `list`, as an undecided sync does: an
     /// updated app can ship the only live ones. Returns the bytes that this took.
     async fn fetch_shipped_list(&self, state: &mut State, list: &PeerList, deadline: Duration) -> u64 {
-        let mut session = self.create_session(&[]);
+        let mut session = self.create_session(&[], Vec::new());
         let (base, monitor, interruption) = (state.clone(), session.create_monitor(), Flag::default());
         let mut queries = Queries::new(self, &mut session, deadline, &interruption);
         let trigger = queries.draw_shipped_sources(list, &[]);

@@ -88,6 +88,7 @@ impl<P: Platform> Wallet<P> {
         let mut options = self.build_sync_options(deadline);
         options.peer_count = options.peer_count.saturating_add(additional_peer_count);
         options.direct_peer_count = options.direct_peer_count.saturating_add(additional_peer_count);
+        options.websocket_use = options.websocket_use.apply_state(state);
         options.has_used_datagrams |= state.chain.is_some() && !state.is_udp_blocked;
         options.has_used_datagrams &= !self.has_changed_network.swap(false, Ordering::Relaxed);
         if state.is_udp_blocked && self.platform.select_transport(options.transport) == Transport::Datagrams {
@@ -141,14 +142,23 @@ impl<P: Platform> Wallet<P> {
         let outcome =
             or(async { match portal_probe.await {} }, session.run_machine(progress_machine, interruption))
                 .await;
+        if outcome.entry.is_some() || outcome.result.is_ok() {
+            state.prefers_websocket = !outcome.query_entries.is_empty() && !*has_reply;
+        }
         if let sources @ [entry, ..] = machine.list_newer_sources() {
             context.has_requested_list = true;
+            let entry_sources =
+                Vec::from_iter(outcome.query_entries.iter().map(|machine| (*machine, entry.1)));
             let trigger = if !machine.evidence().is_attested() {
+                // No peer can be asked whether the entry's list is superseded. Their relayed claims will tell.
+                if !entry_sources.is_empty() {
+                    return outcome;
+                }
                 let peers = (0..candidates.len()).take(self.options.sync.peer_count);
                 let machines = peers.map(|peer| Endpoint { peer, replica: 0 }).collect();
                 ListTrigger::Hello(*entry, machines, self.options.sync.claim_timeout.min(timeout / 4))
             } else {
-                ListTrigger::Attestations(sources)
+                ListTrigger::Attestations(if entry_sources.is_empty() { sources } else { &entry_sources })
             };
             // The next sync notices a suspension too.
             let _ = Queries::new(self, session, deadline, interruption)

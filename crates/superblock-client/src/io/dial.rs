@@ -4,8 +4,11 @@ use std::{io, net::SocketAddr};
 
 use futures_util::future::BoxFuture;
 use rand::Rng;
-use superblock_net::dial::{connect_first, get_error_kind, resolve_host};
-use superblock_wire::{Host, PeerAddress};
+use superblock_net::{
+    dial::{connect_first, get_error_kind, resolve_host},
+    websocket::connect_websocket,
+};
+use superblock_wire::{EntryAddress, Host, PeerAddress};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_socks::{TargetAddr, tcp::Socks5Stream};
 
@@ -38,6 +41,15 @@ pub(super) fn open_stream(
     Box::pin(async move {
         Ok(Box::new(connect_to_peer(&environment, &peer, proxy_password, greeting).await?) as Box<dyn Stream>)
     })
+}
+
+/// Returns `stream`, or the WebSocket of `entry` on it.
+pub(super) fn add_websocket(
+    stream: BoxFuture<'static, io::Result<Box<dyn Stream>>>,
+    entry: Option<EntryAddress>,
+) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
+    let Some(entry) = entry else { return stream };
+    Box::pin(async move { connect_websocket(stream.await?, &entry).await })
 }
 
 /// Opens a TCP stream to `peer`. It ignores `environment.dialer`, so a dialer can wrap it.

@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     net::{IpAddr, SocketAddr},
+    ops::Range,
     task::{Context, Poll},
     time::Duration,
 };
@@ -15,7 +16,7 @@ use std::{
 use futures_util::{FutureExt, future::BoxFuture};
 use superblock_client_core::sync::{Action, Candidate, Endpoint};
 use superblock_net::dial::{HostAddresses, resolve_routes};
-use superblock_wire::{Host, PeerAddress};
+use superblock_wire::{EntryAddress, Host, PeerAddress, WebSocketTarget};
 use tokio::time::{sleep, timeout};
 
 use super::routes::RouteProbe;
@@ -28,6 +29,7 @@ const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 struct Replica {
     listed: PeerAddress,
+    websocket: Option<WebSocketTarget>,
     /// The listed address with the IP address to use.
     resolved: Option<PeerAddress>,
     /// The addresses of its host that have had no route so far. They include `resolved` if none had one, because this
@@ -41,13 +43,20 @@ struct Replica {
 
 impl Replica {
     fn new(listed: PeerAddress) -> Self {
-        Self { listed, resolved: None, unrouted_addresses: Vec::new(), has_lookup: false, lookup_error: None }
+        Self {
+            listed,
+            websocket: None,
+            resolved: None,
+            unrouted_addresses: Vec::new(),
+            has_lookup: false,
+            lookup_error: None,
+        }
     }
 
     /// Returns a machine of the same host at `address`.
     fn create_sibling(&self, address: SocketAddr) -> Self {
         let resolved = PeerAddress { host: Host::Ip(address.ip()), ..self.listed.clone() };
-        Self { resolved: Some(resolved), ..Self::new(self.listed.clone()) }
+        Self { resolved: Some(resolved), websocket: self.websocket.clone(), ..Self::new(self.listed.clone()) }
     }
 }
 
@@ -114,11 +123,14 @@ impl Directory {
         self.add_address_from(0, address)
     }
 
-    /// Adds a candidate for each key of `addresses`, even if it has one in another role. Returns their number.
-    pub(super) fn add_role(&mut self, addresses: &[PeerAddress]) -> usize {
+    /// Adds a candidate for each key of `addresses`, even if it has one in another role. Returns their indexes.
+    pub(super) fn add_role(&mut self, addresses: impl IntoIterator<Item = EntryAddress>) -> Range<usize> {
         let first_index = self.peers.len();
-        addresses.iter().for_each(|address| _ = self.add_address_from(first_index, address));
-        self.peers.len() - first_index
+        for EntryAddress { node, websocket } in addresses {
+            let Endpoint { peer, replica } = self.add_address_from(first_index, &node);
+            self.peers[peer][replica].websocket = websocket;
+        }
+        first_index..self.peers.len()
     }
 
     fn add_address_from(&mut self, first_index: usize, address: &PeerAddress) -> Endpoint {
@@ -148,6 +160,12 @@ impl Directory {
 
     pub(super) fn get_listed_address(&self, endpoint: Endpoint) -> &PeerAddress {
         &self.peers[endpoint.peer][endpoint.replica].listed
+    }
+
+    /// Returns the listed URL of `endpoint`, if it is a WebSocket entry.
+    pub(super) fn find_websocket(&self, endpoint: Endpoint) -> Option<EntryAddress> {
+        let Replica { listed, websocket, .. } = &self.peers[endpoint.peer][endpoint.replica];
+        websocket.is_some().then(|| EntryAddress { node: listed.clone(), websocket: websocket.clone() })
     }
 
     pub(super) fn get_target(&self, endpoint: Endpoint) -> &PeerAddress {

@@ -66,8 +66,8 @@ pub struct Session {
     consensus: Consensus,
     environment: Environment,
     directory: Directory,
-    /// The number of monitors and of entries, which follow the peers in `directory`.
-    role_counts: [usize; 2],
+    /// The indexes in `directory` of the monitors, the entries and the WebSocket entries.
+    role_indexes: [std::ops::Range<usize>; 3],
     /// Created by the first datagram.
     datagram_socket: Option<Box<dyn DatagramSocket>>,
     /// The machines to which datagrams have been sent.
@@ -101,7 +101,7 @@ impl Session {
         Self {
             consensus: consensus.clone(),
             directory: Directory::new(peers, environment.is_direct().then(|| environment.resolver.clone())),
-            role_counts: [0; 2],
+            role_indexes: Default::default(),
             routes: environment
                 .route_lookup
                 .clone()
@@ -133,17 +133,21 @@ impl Session {
 
     /// Adds the monitors and entries of the list to a new session.
     pub fn with_roles(mut self, roles: &Roles) -> Self {
-        self.role_counts = [&roles.monitors, &roles.list_direct_entries()]
-            .map(|addresses| self.directory.add_role(addresses));
+        let (websocket_entries, entries) =
+            roles.entries.iter().cloned().partition(|entry| entry.websocket.is_some());
+        let monitors = Vec::from_iter(roles.monitors.iter().cloned().map(Into::into));
+        self.role_indexes =
+            [monitors, entries, websocket_entries].map(|addresses| self.directory.add_role(addresses));
         self
     }
 
     /// Returns [`Self::list_candidates`] by role.
     pub fn build_candidate_list(&self) -> CandidateList {
-        let (mut peers, [monitor_count, entry_count]) = (self.list_candidates(), self.role_counts);
-        let entries = peers.split_off(peers.len() - entry_count);
-        let monitors = peers.split_off(peers.len() - monitor_count);
-        CandidateList { peers, monitors, entries, version: None, is_shuffled: false }
+        let mut peers = self.list_candidates();
+        let [monitors, entries, websocket_entries] =
+            self.role_indexes.clone().map(|indexes| peers[indexes].to_vec());
+        peers.truncate(if self.role_indexes[2].end > 0 { self.role_indexes[0].start } else { usize::MAX });
+        CandidateList { peers, monitors, entries, websocket_entries, ..CandidateList::default() }
     }
 
     /// Returns one candidate per key, in the order of their indexes. None is remembered.
@@ -298,6 +302,7 @@ impl Session {
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
                 let greeting = GreetingFlag::default();
                 let stream = dial::open_stream(&self.environment, target, proxy_password, greeting.clone());
+                let stream = dial::add_websocket(stream, self.directory.find_websocket(connection.endpoint));
                 let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
                 self.connections.push((
                     connection,

@@ -21,6 +21,7 @@ impl Session {
             (self.create_monitor(), self.environment.clone(), self.budget.clone());
         let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
         let endpoints = (0..self.list_candidates().len()).map(|peer| Endpoint { peer, replica: 0 });
+        let endpoints = endpoints.take_while(|endpoint| self.directory.find_websocket(*endpoint).is_none());
         let addresses = Vec::from_iter(endpoints.map(|endpoint| self.get_address(endpoint).clone()));
         async move {
             let mut changes = monitor.log.subscribe();

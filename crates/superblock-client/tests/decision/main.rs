@@ -10,6 +10,7 @@ mod congestion;
 mod connect_allowance;
 mod deep_forks;
 mod dispute_costs;
+mod entries;
 mod extreme_options;
 mod filtered_datagrams;
 mod fixture;

@@ -32,3 +32,4 @@ mod support;
 mod sync;
 mod traffic_budget;
 mod watchlist;
+mod websocket;

@@ -10,7 +10,7 @@ use superblock_checker::recording::{
 use superblock_client::{DatagramSocket, Environment, PeerOutcome, io::Session};
 use superblock_client_core::{
     Tickets,
-    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport},
+    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport, WebSocketUse},
 };
 use superblock_testkit::link::{Link, LinkProfile};
 use superblock_wire::{NetworkFile, PeerAddress, Roles};
@@ -111,7 +111,8 @@ impl GroupContext {
         } = self.settings;
         let mut is_drawn = |share| share > 0.0 && random.random_bool(share);
         link.blocks_udp |= is_drawn(blocked_udp_share);
-        let uses_udp = !(link.blocks_udp && is_drawn(known_blocked_share));
+        let uses_websocket = is_drawn(self.settings.websocket_share);
+        let uses_udp = !(uses_websocket || (link.blocks_udp && is_drawn(known_blocked_share)));
         let options = SyncOptions {
             minimum_work: self.load.network.minimum_work,
             reference_difficulty: self.load.network.reference_difficulty,
@@ -120,6 +121,7 @@ impl GroupContext {
             transport: if uses_udp { Transport::Datagrams } else { Transport::Streams },
             direct_peer_count: if uses_udp { direct_peer_count } else { 1 },
             supporter_count: self.settings.supporter_count,
+            websocket_use: if uses_websocket { WebSocketUse::Exclusive } else { WebSocketUse::Fallback },
             ..SyncOptions::default()
         };
         (link, options)

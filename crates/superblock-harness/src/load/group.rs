@@ -55,6 +55,8 @@ pub struct ClientGroup {
     pub supporter_count: usize,
     /// The fraction of clients whose link drops every datagram, unless `link` does so for all.
     pub blocked_udp_share: f64,
+    /// The fraction of the clients that use only the WebSocket entries, as browsers do.
+    pub websocket_share: f64,
     /// The fraction of the clients without UDP that know so from an earlier sync.
     pub known_blocked_share: f64,
     /// The fraction of arrivals that send a transaction instead of syncing.
@@ -94,6 +96,7 @@ impl Default for ClientGroup {
             direct_peer_count: SyncOptions::default().direct_peer_count,
             supporter_count: SyncOptions::default().supporter_count,
             blocked_udp_share: 0.0,
+            websocket_share: 0.0,
             known_blocked_share: 0.0,
             send_share: 0.0,
             confirm_share: 0.0,
@@ -142,6 +145,7 @@ impl ClientGroup {
             self.supporter_count,
             SyncOptions::MINIMUM_SUPPORTER_COUNT..=usize::MAX,
         )?;
+        check_range("websocket_share", self.websocket_share, 0.0..=1.0)?;
         check_range("blocked_udp_share", self.blocked_udp_share, 0.0..=1.0)?;
         check_range("known_blocked_share", self.known_blocked_share, 0.0..=1.0)?;
         check_range("send_share", self.send_share, 0.0..=1.0)?;

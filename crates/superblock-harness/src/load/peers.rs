@@ -80,7 +80,10 @@ impl AddressBook {
         let resolve_all =
             |addresses: &[PeerAddress]| addresses.iter().map(resolve_address).collect::<Result<Vec<_>, _>>();
         let entry_keys = roles.list_entry_keys();
-        let entries = resolve_all(&roles.list_direct_entries())?.into_iter().map(Into::into).collect();
+        let mut entries = roles.entries.clone();
+        for entry in &mut entries {
+            entry.node = resolve_address(&entry.node)?;
+        }
         let roles = Roles { monitors: resolve_all(&roles.monitors)?, entries };
         machines.retain(|machine| {
             let key = machine.address.key;

@@ -22,7 +22,7 @@ use super::{
     Server, connection,
     connection_table::{ConnectionSlot, get_source},
     metrics::Refusal,
-    websocket::MessageStream,
+    websocket::{MessageStream, open_stream},
 };
 use crate::http::describe_readiness;
 
@@ -91,10 +91,7 @@ async fn answer_request(
     let refusal = match timeout(server.limits.upgrade_timeout, exchange).await {
         Ok(Ok(parts)) => {
             let client_ip = *client_ip.get()?;
-            return Some((
-                MessageStream::open(parts.io.into_inner(), parts.read_buf.to_vec()).await,
-                client_ip,
-            ));
+            return Some((open_stream(parts.io.into_inner(), parts.read_buf.to_vec()).await, client_ip));
         }
         Ok(Err(error)) if error.is_parse() => Refusal::Invalid,
         Ok(Err(_)) => return None,

@@ -107,6 +107,9 @@ pub struct Arguments {
     /// The fraction of the phones without UDP that know so from an earlier sync.
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     known_blocked_share: f64,
+    /// The fraction of phones that use only the listed ws:// and wss:// entries, as browsers do.
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    websocket_share: f64,
     /// The fraction of arrivals that send a transaction instead of syncing.
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     send_share: f64,
@@ -139,6 +142,7 @@ impl Arguments {
             obeys_retry_after,
             direct_peer_count,
             blocked_udp_share,
+            websocket_share: self.websocket_share,
             known_blocked_share,
             send_share,
             confirm_share,

@@ -150,7 +150,7 @@ impl<'a> Search<'a> {
             results.payments.entry(id).or_insert(Payment::new_unknown(id)).asked_peer_count =
                 asked_peer_count;
         }
-        if outcome.has_unasked_peer {
+        if outcome.has_unasked_peer || !self.peers.entries.is_empty() {
             // That peer may have the payments.
             results.denial_counts.clear();
         }

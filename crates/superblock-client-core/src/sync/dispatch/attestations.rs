@@ -169,7 +169,11 @@ impl AttestationFetch {
 
     /// Returns an entry that has not been asked, or else the next unmarked machines.
     fn select_machines(&self, state: &SyncState) -> Vec<Endpoint> {
-        if let Some(entry) = state.list_entries().find(|_| self.hedge_count == 0) {
+        let is_new = |entry: &Endpoint| {
+            self.hedge_count == 0
+                || (state.table.is_websocket(*entry) && !self.asked_machines.contains(entry))
+        };
+        if let Some(entry) = state.list_entries().find(is_new) {
             return vec![entry];
         }
         // Silence of all machines may be due to the link.
@@ -185,7 +189,13 @@ impl AttestationFetch {
         let machines = state.entries.list_candidates(count, |endpoint| {
             is_eligible(endpoint) && !self.asked_machines.contains(&endpoint)
         });
-        if machines.is_empty() { state.entries.list_candidates(count, is_eligible) } else { machines }
+        match machines.is_empty() {
+            _ if state.reaches_only_websockets() => {
+                state.list_entries().filter(|own| is_idle(*own)).collect()
+            }
+            true => state.entries.list_candidates(count, is_eligible),
+            false => machines,
+        }
     }
 
     fn open_request(&mut self, state: &mut SyncState, endpoint: Endpoint) -> RequestId {

@@ -181,6 +181,7 @@ impl Dispatcher {
     pub(super) fn send_requests(&mut self, state: &mut SyncState, plan: &Plan) {
         let scheduler = &mut self.scheduler;
         self.probes.send_probe(state);
+        state.send_websocket_hello(scheduler);
         let (claim_needs, mut needs_entry) = self.relays.send_requests(state, scheduler, plan);
         prefetch::continue_prefetch(state, scheduler, plan);
         needs_entry |= rounds::send_rounds(state, scheduler, plan);

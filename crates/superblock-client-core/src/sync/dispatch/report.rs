@@ -123,6 +123,8 @@ pub struct SyncOutcome {
     pub retry_after: Option<Duration>,
     /// A machine that has admitted the sync.
     pub entry: Option<Endpoint>,
+    /// If the sync has reached only WebSocket entries, the machines that replace the peers for its queries.
+    pub query_entries: Vec<Endpoint>,
 }
 
 pub(super) fn build_outcome(
@@ -145,6 +147,7 @@ pub(super) fn build_outcome(
             _ => None,
         },
         entry,
+        query_entries: state.websockets.list_query_entries(&state.table, &state.entries),
         queued_duration: Duration::ZERO,
         result,
         header_count: state.evidence().count_headers(),

@@ -129,7 +129,7 @@ fn may_serve_tip(state: &SyncState, entry: Endpoint, tip: TipIndex) -> bool {
         && !is_claimant(state, entry, tip)
         && !state.is_refuted(entry)
         && failure_times.all(|(_, time)| *time + BLOCK_RELAY_DURATION <= state.now())
-        && !state.is_disputed(tip)
+        && (!state.is_disputed(tip) || state.reaches_only_websockets())
 }
 
 /// Ends the rounds that an entry cannot serve. Nothing could come of their timeouts.

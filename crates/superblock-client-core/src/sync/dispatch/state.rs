@@ -21,6 +21,7 @@ use crate::{
     },
     scheduler::{Requester, Scheduler},
     sync::{CandidateList, SyncOptions, Transport, plan::ProofExtent},
+    websocket_search::WebSocketSearch,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +84,7 @@ pub(in crate::sync) struct SyncState {
 
     pub(super) table: RequestTable,
     pub(super) entries: EntrySearch,
+    pub(super) websockets: WebSocketSearch,
     pub(super) prefetch: Option<Prefetch>,
     /// [`CandidateList::version`].
     pub(super) list_version: Option<u64>,
@@ -114,7 +116,9 @@ impl SyncState {
         mut generator: StdRng,
         budget: TrafficBudget,
     ) -> Self {
-        let nodes = list.peers.iter().chain(&list.monitors).chain(&list.entries);
+        let table = RequestTable::new(generator.random(), list.list_nodes(), budget, Allowance::Sync)
+            .with_websocket_entries(list.get_websocket_indexes());
+        let websockets = WebSocketSearch::new(&table, options.websocket_use, &mut generator);
         let uses_datagrams = options.transport == Transport::Datagrams || options.defers_datagrams;
         // Listed entries exist so that the peers' load does not grow with the phones.
         if !list.entries.is_empty() {
@@ -125,8 +129,9 @@ impl SyncState {
             verifier,
             first_download: None,
             race_checks: BTreeMap::new(),
-            table: RequestTable::new(generator.random(), nodes, budget, Allowance::Sync),
-            entries: EntrySearch::new(list, uses_datagrams, &mut generator),
+            table,
+            entries: EntrySearch::new(websockets.select_direct_list(list), uses_datagrams, &mut generator),
+            websockets,
             prefetch: None,
             list_version: list.version,
             is_loaded: false,
@@ -145,10 +150,21 @@ impl SyncState {
             || options.direct_peer_count < options.peer_count
             || self.evidence().has_monitors()
             || self.list_version.is_some()
+            || self.table.list_websocket_entries().next().is_some()
     }
 
     pub(super) fn seek_entry(&mut self, scheduler: &mut Scheduler) -> Admission {
-        self.entries.seek_entry(&mut (&mut self.table, &mut self.verifier), scheduler, self.options.deadline)
+        let requester = &mut (&mut self.table, &mut self.verifier);
+        self.websockets.seek_entry(&mut self.entries, requester, scheduler, self.options.deadline)
+    }
+
+    pub(super) fn send_websocket_hello(&mut self, scheduler: &mut Scheduler) {
+        self.websockets.send_hello(&mut self.entries, &mut (&mut self.table, &mut self.verifier), scheduler);
+    }
+
+    /// Returns whether no peer can be asked, as far as the sync knows.
+    pub(super) fn reaches_only_websockets(&self) -> bool {
+        self.websockets.is_only_carrier(&self.table)
     }
 
     pub(super) fn list_entries(&self) -> impl Iterator<Item = Endpoint> {
@@ -173,7 +189,7 @@ impl SyncState {
     }
 
     pub(super) fn is_offline(&self) -> bool {
-        self.entries.is_offline(&self.table)
+        self.entries.is_offline(&self.table) && !self.websockets.may_succeed()
     }
 
     pub(super) fn has_quorum(&self) -> bool {
@@ -271,6 +287,7 @@ impl SyncState {
         }
         if let Input::ReplicaCount { peer, count } = input {
             self.entries.order.add_replicas(peer, count);
+            self.websockets.add_replicas(peer, count);
         }
         if input.get_peer().is_some_and(|peer| peer >= self.evidence().peers().len()) {
             return true;

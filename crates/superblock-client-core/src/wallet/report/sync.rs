@@ -59,6 +59,9 @@ pub enum Carrier {
     Tcp,
     /// All came through the SOCKS5 proxy.
     Proxy,
+    /// All were relayed by entries over `ws://` or `wss://`, and no peer could be reached.
+    #[serde(rename = "websocket")]
+    WebSocket,
 }
 
 /// The likely cause of a call in which no peer answered. It is a hint for the user: nothing proves it.
@@ -207,6 +210,7 @@ impl SyncReport {
         }
         match self.count_answered_peers() {
             0 => self.network_failure = session.create_monitor().diagnose_network(duration),
+            _ if !outcome.query_entries.is_empty() => self.carrier = Some(Carrier::WebSocket),
             _ if outcome.has_datagram_answer => self.carrier = Some(Carrier::Udp),
             _ => self.carrier = Some(session.get_stream_carrier()),
         }

@@ -1,0 +1,186 @@
+//! Listed entries, honest and hostile, with direct and with WebSocket addresses.
+
+use std::time::Duration;
+
+use strum::VariantArray;
+use superblock_client_core::sync::{Transport, WebSocketUse};
+use superblock_simulator::{FOREVER, SimulatedPeer, SyncRecord, SyncSetup};
+use superblock_testkit::{
+    adversary::{AttestationFault, RelayFault},
+    chains::build_false_claim,
+};
+
+use crate::{datagrams::setup::set_up_both_clients, fixture::*};
+
+const LIST_LENGTH: usize = 24;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Firewall {
+    Dropping,
+    Rejecting,
+    Browser,
+}
+
+const FIREWALLS: [Firewall; 3] = [Firewall::Dropping, Firewall::Rejecting, Firewall::Browser];
+
+/// Returns the syncs of a new and of a returning client, with and without monitors, each with several seeds.
+fn set_up_syncs(peers: Vec<SimulatedPeer>, entries: &[SimulatedPeer]) -> Vec<SyncSetup> {
+    let setups = set_up_both_clients(peers).into_iter();
+    let setups = setups.flat_map(|setup| [setup.clone(), setup.with_monitors(&HONEST)]);
+    let seeded = setups.flat_map(|setup| (0..4).map(move |seed| SyncSetup { seed, ..setup.clone() }));
+    seeded.map(|setup| SyncSetup { entries: entries.to_vec(), ..setup }).collect()
+}
+
+/// Lists each entry only by a `wss://` address. TLS and the upgrade take two round trips.
+fn use_websockets(mut setup: SyncSetup) -> SyncSetup {
+    setup.websocket_count = setup.entries.len();
+    setup.entries.iter_mut().for_each(|entry| entry.connect_delay += 2 * entry.round_trip);
+    setup
+}
+
+fn add_firewall(setup: SyncSetup, firewall: Firewall) -> SyncSetup {
+    let mut setup = SyncSetup { blocks_udp: true, ..use_websockets(setup) };
+    for node in setup.peers.iter_mut().chain(setup.monitors.iter_mut().map(|monitor| &mut monitor.node)) {
+        match firewall {
+            Firewall::Dropping => node.connect_delay = FOREVER,
+            Firewall::Rejecting => node.accepts_streams = false,
+            Firewall::Browser => node.has_address = false,
+        }
+    }
+    if firewall == Firewall::Browser {
+        (setup.options.transport, setup.options.websocket_use) =
+            (Transport::Streams, WebSocketUse::Exclusive);
+    }
+    setup
+}
+
+fn remember_websocket(mut setup: SyncSetup) -> SyncSetup {
+    (setup.options.transport, setup.options.direct_peer_count) = (Transport::Streams, 1);
+    (setup.options.defers_datagrams, setup.options.websocket_use) = (true, WebSocketUse::Preferred);
+    setup
+}
+
+#[track_caller]
+fn assert_adopts_within(setup: &SyncSetup, milliseconds: u64, label: &str) -> SyncRecord {
+    let record = setup.run_sync();
+    let (seed, monitor_count, is_new) = (setup.seed, setup.monitors.len(), setup.stored.is_none());
+    assert!(
+        record.outcome.result.is_ok() && record.elapsed <= Duration::from_millis(milliseconds),
+        "{label}, seed {seed}, {monitor_count} monitors, is_new {is_new}: {:?} after {:?}",
+        record.outcome.result.as_ref().map(|chain| chain.tip().height),
+        record.elapsed
+    );
+    assert_adopts_honest_tip(&record);
+    record
+}
+
+/// Returns entries that lie about the tip, omit, replay or forge what they relay, or stall.
+fn list_hostile_entries() -> Vec<(String, SimulatedPeer)> {
+    let [honest, liar] = [&HONEST, &LIGHTER].map(|prover| SimulatedPeer::from_prover(prover));
+    let mut entries = vec![
+        ("lighter".to_owned(), liar.clone()),
+        ("staller".to_owned(), stop_after_claim(&build_false_claim(&HONEST, 1000, 2.0))),
+        ("silent".to_owned(), SimulatedPeer::new_silent()),
+        ("closed".to_owned(), SimulatedPeer::new_unreachable()),
+        ("hung".to_owned(), start_late(&HONEST, FOREVER)),
+    ];
+    for &relay_fault in RelayFault::VARIANTS {
+        entries.push((format!("relay {relay_fault}"), SimulatedPeer { relay_fault, ..liar.clone() }));
+    }
+    for &attestation_fault in AttestationFault::VARIANTS {
+        let entry = SimulatedPeer { attestation_fault, ..honest.clone() };
+        entries.push((format!("attestations {attestation_fault}"), entry));
+    }
+    entries
+}
+
+/// Returns 7 peers on a lighter fork, and honest ones. So a draw has one honest peer.
+fn list_mixed_peers() -> Vec<SimulatedPeer> {
+    [list_peers(&LIGHTER, 7), list_peers(&HONEST, LIST_LENGTH - 7)].concat()
+}
+
+#[test]
+fn wallets_fall_back_to_the_peers_if_every_listed_entry_is_hostile() {
+    for (name, entry) in list_hostile_entries() {
+        let machines = SimulatedPeer { replicas: vec![entry.clone(); 7], ..entry };
+        for setup in set_up_syncs(list_mixed_peers(), &[machines]) {
+            assert_adopts_within(&setup, 5000, &name);
+        }
+    }
+}
+
+#[test]
+fn a_sync_leaves_a_dead_or_unready_machine_for_another_of_the_same_entry() {
+    for machine in [SimulatedPeer::new_silent(), SimulatedPeer::from_syncing_prover(&LIGHTER)] {
+        let entry = SimulatedPeer { replicas: vec![machine], ..SimulatedPeer::from_prover(&HONEST) };
+        for mut setup in set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &[entry]) {
+            // A new phone's first hedge also asks a peer.
+            setup.options.has_used_datagrams = true;
+            let endpoint = assert_adopts_within(&setup, 1000, "one bad machine").outcome.entry.unwrap();
+            assert!(endpoint.peer >= LIST_LENGTH && endpoint.replica == 0, "{endpoint:?}");
+        }
+    }
+}
+
+#[test]
+fn an_open_network_needs_no_websocket() {
+    for setup in set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &list_peers(&HONEST, 2)) {
+        let record = assert_adopts_within(&use_websockets(setup.clone()), 500, "open");
+        assert!(record.entries.iter().all(|entry| entry.connection_count == 0));
+        // A wallet that has left the firewall notices that.
+        let remembered = assert_adopts_within(&remember_websocket(use_websockets(setup)), 1000, "remembered");
+        assert!(record.outcome.query_entries.is_empty() && remembered.outcome.query_entries.is_empty());
+    }
+}
+
+#[test]
+fn a_sync_behind_a_firewall_takes_3_seconds_at_first_and_then_1() {
+    for firewall in FIREWALLS {
+        for setup in set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &list_peers(&HONEST, 1)) {
+            let (mut setup, label) = (add_firewall(setup, firewall), format!("{firewall:?}"));
+            setup.options.has_used_datagrams = setup.stored.is_some();
+            if firewall != Firewall::Browser {
+                assert_adopts_within(&setup, 3000, &label);
+                setup = remember_websocket(setup);
+            }
+            let record = assert_adopts_within(&setup, 1000, &label);
+            assert_eq!(record.outcome.is_attested, !setup.monitors.is_empty());
+            assert_eq!((record.outcome.query_entries.len(), record.entries[0].datagrams.len()), (1, 0));
+        }
+    }
+}
+
+/// Only its claimants can show where a fork begins, so one that cannot be reached is like a staller.
+#[test]
+fn a_sync_behind_a_firewall_needs_the_marks_against_a_fork() {
+    for firewall in FIREWALLS {
+        for setup in set_up_syncs(list_mixed_peers(), &list_peers(&HONEST, 1)) {
+            if setup.monitors.is_empty() {
+                assert_blocked_by(&add_firewall(setup, firewall).run_sync(), 0..7);
+            } else {
+                let setup = add_firewall(setup.with_probing_monitors(&HONEST), firewall);
+                assert_adopts_within(&setup, 3000, &format!("{firewall:?}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_hostile_websocket_entry_causes_no_wrong_tip_and_an_honest_one_replaces_it() {
+    for (name, entry) in list_hostile_entries() {
+        for firewall in FIREWALLS {
+            let label = format!("{name}, {firewall:?}");
+            for setup in set_up_syncs(list_mixed_peers(), std::slice::from_ref(&entry)).into_iter().step_by(4)
+            {
+                let record = add_firewall(setup, firewall).run_sync();
+                if record.outcome.result.is_ok() {
+                    assert_adopts_honest_tip(&record);
+                }
+            }
+            let entries = [entry.clone(), SimulatedPeer::from_prover(&HONEST)];
+            for setup in set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &entries) {
+                assert_adopts_within(&add_firewall(setup, firewall), 5000, &label);
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Calls behind a firewall that passes only an entry's WebSocket.
+
+use std::{
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use futures_util::SinkExt;
+use superblock_client::{Carrier, Client, PaymentStatus, SendStatus, Stream};
+use superblock_net::websocket::{accept_websocket, connect_websocket};
+use superblock_wire::{EntryAddress, KeyPair, PeerList, WebSocketTarget};
+use tokio::{
+    io::{AsyncReadExt, copy_bidirectional, duplex},
+    time::timeout,
+};
+use tokio_tungstenite::{accept_async, tungstenite::Message};
+
+use crate::support::*;
+
+const PEER_COUNT: usize = 8;
+
+struct Firewall {
+    network: TestNetwork,
+    is_closed: Arc<AtomicBool>,
+}
+
+impl Firewall {
+    /// The node after the peers is the entry.
+    fn new(monitor_count: u8) -> Self {
+        let mut network = TestNetwork::new(PEER_COUNT as u8 + 1).with_monitors(monitor_count);
+        let (node, websocket) = (
+            network.network_file.peers.remove(PEER_COUNT),
+            Some(WebSocketTarget { uses_tls: false, path: String::new() }),
+        );
+        network.network_file.roles.entries.push(EntryAddress { node, websocket });
+        network.set_round_trip(Duration::from_millis(100));
+        Self { network, is_closed: Arc::new(true.into()) }
+    }
+
+    fn open_client(&self) -> Client {
+        let (mut options, is_closed) = (self.network.build_tcp_options(), self.is_closed.clone());
+        let (dialer, entry_key) = (
+            options.environment.dialer.take().unwrap(),
+            self.network.peers[PEER_COUNT].key_pair.public_key(),
+        );
+        options.environment.dialer = Some(Arc::new(move |address| {
+            let connect = dialer(address);
+            if address.key != entry_key {
+                return if is_closed.load(Relaxed) { Box::pin(pending()) } else { connect };
+            }
+            Box::pin(async move {
+                let (mut node_stream, (stream, mut server_stream)) = (connect.await?, duplex(1 << 16));
+                tokio::spawn(async move {
+                    accept_async(&mut server_stream).await.ok()?;
+                    let mut socket = accept_websocket(server_stream, Vec::new(), 1024).await;
+                    copy_bidirectional(&mut socket, &mut node_stream).await.ok()
+                });
+                Ok(Box::new(stream) as Box<dyn Stream>)
+            })
+        }));
+        self.network.open_with_options(options)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn wallet_remembers_the_websocket_until_a_peer_answers() {
+    for firewall in [0, 3].map(Firewall::new) {
+        let first = firewall.open_client().sync(TIMEOUT).await.unwrap();
+        let second = firewall.open_client().sync(TIMEOUT).await.unwrap();
+        for report in [&first, &second] {
+            assert!(report.result.is_ok() && report.carrier == Some(Carrier::WebSocket), "{report:?}");
+        }
+        assert!(second.elapsed + Duration::from_millis(900) <= first.elapsed, "{first:?} {second:?}");
+
+        firewall.is_closed.store(false, Relaxed);
+        assert_eq!(firewall.open_client().sync(TIMEOUT).await.unwrap().carrier, Some(Carrier::Tcp));
+        let count_connections = || firewall.network.peers[PEER_COUNT].connection_count.load(Relaxed);
+        let connection_count = count_connections();
+        expect_verified(&firewall.open_client()).await;
+        assert_eq!(count_connections(), connection_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_takes_sends_and_proves_payments_but_cannot_deny_one() {
+    for firewall in [0, 3].map(Firewall::new) {
+        let client = firewall.open_client();
+        let [first, second] =
+            [client.send(b"a", TIMEOUT).await.unwrap(), client.send(b"b", TIMEOUT).await.unwrap()];
+        for report in [&first, &second] {
+            assert_eq!((report.status, report.accepted_peer_count), (SendStatus::Pending, 1), "{report:?}");
+        }
+        assert!(second.elapsed < Duration::from_millis(900), "{second:?}");
+        let ids = ["main", "other"].map(|branch| build_transaction(branch, 1000).compute_id());
+        let report = client.confirm_many(&ids, TIMEOUT).await.unwrap();
+        let statuses = Vec::from_iter(report.payments.iter().map(|payment| payment.status));
+        assert_eq!(statuses, [PaymentStatus::Confirmed, PaymentStatus::Unknown]);
+        assert!(report.sync.elapsed < Duration::from_secs(2), "{report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_polls_the_entry() {
+    for firewall in [0, 3].map(Firewall::new) {
+        let (client, interval) = (firewall.open_client(), Duration::from_secs(10));
+        let mut follower = client.follow(interval, TIMEOUT);
+        follower.wait_for_update().await.unwrap().result.unwrap();
+        let byte_count = follower.count_bytes();
+        timeout(5 * interval, follower.wait_for_update()).await.unwrap_err();
+        assert!(follower.count_bytes() - byte_count < 4000, "it has synced instead of polling");
+        firewall.network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+        let report = timeout(2 * interval, follower.wait_for_update()).await.unwrap().unwrap();
+        assert_eq!((report.result.unwrap().tip.height, report.peers.len()), (TIP_HEIGHT + 1, PEER_COUNT));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_delivers_a_new_list_unless_the_peers_have_a_newer_one() {
+    for (monitor_count, entry_version, expected_version) in [(0, 5, 5), (3, 5, 5), (0, 4, 0), (3, 4, 0)] {
+        let (mut firewall, publisher) = (Firewall::new(monitor_count), KeyPair::from_private_key([200; 32]));
+        firewall.network.network_file.publisher = Some(publisher.signing_key());
+        let file = &firewall.network.network_file;
+        for (index, node) in firewall.network.peers.iter().enumerate() {
+            let version = if index == PEER_COUNT { entry_version } else { 5 };
+            let list = PeerList { version, peers: file.peers.clone(), roles: file.roles.clone() };
+            let text = list.sign(file.genesis_hash(), &publisher).unwrap().to_toml();
+            *node.peer_list.lock().unwrap() = (version, Some(text));
+        }
+        let client = firewall.open_client();
+        expect_verified(&client).await;
+        assert_eq!(
+            client.sync(TIMEOUT).await.unwrap().list_version,
+            expected_version,
+            "{monitor_count} monitors"
+        );
+    }
+}
+
+#[tokio::test]
+async fn endless_frames_without_data_end_the_connection() {
+    let entry = Firewall::new(0).network.network_file.roles.entries.remove(0);
+    for message in [Message::Pong(vec![0; 100].into()), Message::binary(Vec::new())] {
+        let (stream, server_stream) = duplex(1 << 16);
+        tokio::spawn(async move {
+            let mut socket = accept_async(server_stream).await.unwrap();
+            while socket.send(message.clone()).await.is_ok() {}
+        });
+        let error = connect_websocket(Box::new(stream), &entry).await.unwrap().read_u8().await.unwrap_err();
+        assert!(error.to_string().contains("carry no data"), "{error}");
+    }
+}
