@@ -7,6 +7,7 @@ import signal
 import time
 from collections.abc import Callable
 
+from .firewall import check_firewalls
 from .load import Load, check_histories, read_cpu_seconds
 from .network import Network, Node
 from .report import INTERVAL_SECONDS, History, Usage, get_percentile
@@ -191,6 +192,7 @@ CASES: dict[str, Callable[[Network], int]] = {
     "overload": measure_overload,
     "recovery": lambda network: measure_recovery(network, run_burst),
     "faults": lambda network: measure_recovery(network, run_faults),
+    "firewall": check_firewalls,
     "entries": measure_entry_scaling,
     "entry-faults": measure_entry_faults,
 }

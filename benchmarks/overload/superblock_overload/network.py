@@ -103,7 +103,8 @@ class Network:
         self.options, self._stack = options, stack
         self.node_core, *self.client_cores = sorted(os.sched_getaffinity(0))
         entry_count = max(options.entry_counts) if options.case.startswith("entr") else 0
-        if len(self.client_cores) < 2 + entry_count:
+        has_firewall = options.case == "firewall"
+        if len(self.client_cores) < 2 + entry_count and not has_firewall:
             raise SystemExit(f"this process has {len(self.client_cores) + 1} cores, expected {3 + entry_count}")
         variants = options.variants
         is_node_newest = has_option(options.node, "network-file", "--monitor")
@@ -111,9 +112,9 @@ class Network:
         self.newest_executable = options.node if is_node_newest else options.wallet
         has_link = "link" in variants
         self.tunnel = Tunnel(
-            packet_seconds=0 if has_link else options.packet_cost / 1e6,
+            packet_seconds=0 if has_link or has_firewall else options.packet_cost / 1e6,
             link_rate=options.link_packets if has_link else math.inf,
-            maps_addresses="nat" not in variants,
+            maps_addresses="nat" not in variants and not has_firewall,
             drops_relays="no-relay" in variants,
         )
         self.tunnel_process_id = self.tunnel.start_process(self.client_cores[0] if has_link else self.node_core, stack)
@@ -128,6 +129,10 @@ class Network:
         for node in self.entries[1:]:
             shutil.copy(f"{self.entries[0].index}.key", f"{node.index}.key")
             node.key, node.peer = self.entries[0].key, f"{self.entries[0].key}@{node.host}:7400"
+        if has_firewall:
+            entry = Node(self, len(self.peers + self.monitors))
+            entry.peer, self.entries = f"{entry.key}@wss://{entry.host}/superblock", [entry]
+            entry.arguments += ["--public-http=127.0.0.1:7402", "--trusted-proxy=127.0.0.1/32"]
         self.honest_peers = self.peers[:honest_count]
         self.honest_nodes = self.honest_peers + self.monitors + self.entries
 

@@ -18,6 +18,7 @@ cases:
             core and tunnel, so this needs as many further cores.
   entry-faults
             FACTOR (1) times the capacity for each entry machine. One is killed, one paused, and both return.
+  firewall  times a wallet's calls behind firewalls that pass only TLS on port 443. Needs nginx and nftables.
 """
 VARIANTS = {
     "retry": "apps retry 3 times after retry_after_ms, which shows whether it is true",

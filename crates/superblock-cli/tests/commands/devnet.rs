@@ -85,7 +85,7 @@ fn monitors_and_entries_attest_a_sync_and_a_load() {
 }
 
 #[test]
-fn a_wallet_skips_an_entry_that_has_only_a_websocket() {
+fn a_wallet_uses_a_websocket_entry_only_if_it_reaches_no_peer() {
     let workspace = Workspace::new();
     let (_devnet, manifest) = workspace
         .start_server("devnet --directory net --blocks 100 --nodes 3 --entries 1 --websocket --no-mine");
@@ -96,6 +96,17 @@ fn a_wallet_skips_an_entry_that_has_only_a_websocket() {
     assert_eq!(fetch_body(&serde_json::json!({ "http": url }), "/live").unwrap(), b"live\n");
     assert_eq!(workspace.run_json(SYNC_COMMAND, 0)["tip"], fetch_tip(entry).unwrap());
     workspace.run_command("peer-list check --network net/network.toml", 0);
+    // These peers refuse every request, and the entry relays their claims from its own list.
+    let text = String::from_iter(network_text.lines().map(|line| match line.contains("ws://") {
+        true => format!("{line}\n"),
+        false => format!("{}\n", line.replace("@127.0.0.1:", "@127.0.0.2:")),
+    }));
+    fs::write(workspace.get_path("firewall.toml"), text).unwrap();
+    let report = workspace.run_json("sync --network firewall.toml", 0);
+    assert_eq!((&report["tip"], &report["carrier"]), (&fetch_tip(entry).unwrap(), &"websocket".into()));
+    let report = workspace
+        .run_json("load --network net/network.toml --rate 20 --duration 1s --seed 1 --websocket-share 1", 0);
+    assert_eq!(report["undecided_count"], 0, "{report}");
     for line in ["superblock_listed 1", "superblock_refused_connections_total{reason=\"invalid\"} 0"] {
         assert!(crate::support::has_metric(entry, line), "{line}");
     }

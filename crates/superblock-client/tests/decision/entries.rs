@@ -156,7 +156,11 @@ fn a_sync_behind_a_firewall_needs_the_marks_against_a_fork() {
     for firewall in FIREWALLS {
         for setup in set_up_syncs(list_mixed_peers(), &list_peers(&HONEST, 1)) {
             if setup.monitors.is_empty() {
-                assert_blocked_by(&add_firewall(setup, firewall).run_sync(), 0..7);
+                let record = add_firewall(setup, firewall).run_sync();
+                match firewall {
+                    Firewall::Browser => _ = assert_refuses(&record, "unresolved_name"),
+                    _ => assert_blocked_by(&record, 0..7),
+                }
             } else {
                 let setup = add_firewall(setup.with_probing_monitors(&HONEST), firewall);
                 assert_adopts_within(&setup, 3000, &format!("{firewall:?}"));

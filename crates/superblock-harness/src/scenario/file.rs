@@ -13,8 +13,8 @@ use superblock_net::read_text_file;
 use superblock_node::duration::deserialize_duration;
 use superblock_testkit::{
     adversary::{
-        AdversaryOptions, AttestationFault, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, Fault, MonitorFault,
-        Strategy,
+        AdversaryOptions, AttestationFault, DEFAULT_FORK_DEPTH, DEFAULT_HASH_SHARE, DatagramFault, Fault,
+        MonitorFault, Strategy,
     },
     generator::{HashRateSchedule, HistoryOptions},
     link::LinkProfile,
@@ -143,6 +143,8 @@ pub struct HostileSettings {
     pub fork_depth: Option<u64>,
     /// Replaces the fault that the seed selects.
     pub fault: Option<Fault>,
+    /// What happens to their datagrams.
+    pub datagram_fault: Option<DatagramFault>,
     /// Whether their claims name honest blocks as ancestors. By default, those of a valid chain do not.
     pub forged_ancestors: Option<bool>,
     /// Whether each node mines its own fork. Under `mixed` they always do.
@@ -346,6 +348,7 @@ impl Scenario {
                 hash_share: hostile.hash_share.unwrap_or(DEFAULT_HASH_SHARE),
                 fork_depth: hostile.fork_depth.unwrap_or(DEFAULT_FORK_DEPTH),
                 fault: hostile.fault,
+                datagram_fault: hostile.datagram_fault,
                 has_forged_ancestors: hostile.forged_ancestors,
                 attestation_fault: hostile.attestation_fault,
                 monitor_fault: hostile.monitor_fault.unwrap_or(MonitorFault::Mixed),

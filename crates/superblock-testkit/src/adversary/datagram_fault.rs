@@ -9,7 +9,8 @@ use super::Responsiveness;
 const REPEAT_COUNT: usize = 16;
 const OVERSIZED_DATAGRAM_BYTES: usize = 9000;
 /// What happens to datagrams and to the streams that follow them, in addition to the adversary's [`super::Fault`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, clap::ValueEnum, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
 pub enum DatagramFault {
     /// Datagrams are answered.
