@@ -164,6 +164,7 @@ impl ChainService {
             disk_full_time: Mutex::default(),
             failures,
         };
+        service.handle.metrics().proof_build_count.inc_by(result.is_ok().into());
         service.publish_result(result, None, true);
         service.save_proof();
         (Arc::new(service), inbox)
@@ -253,10 +254,14 @@ impl ChainService {
         }
     }
 
-    /// Publishes the stored chain again, after its files changed.
+    /// Publishes the stored chain again, after its files changed. The published proof is kept if it has the stored tip.
     pub fn republish_chain(&self) {
         let guard = self.commit_lock.lock();
-        self.publish_view(self.store.view(), None, true);
+        let view = self.store.view();
+        match self.handle.load_snapshot().with_view(view.clone()) {
+            Some(snapshot) => self.publish_result(Ok(snapshot.with_completed_repair()), None, true),
+            None => self.publish_view(view, None, true),
+        }
         drop(guard);
         self.remove_confirmed_transactions();
     }
@@ -279,6 +284,7 @@ impl ChainService {
     /// `fork_height` is set for a new tip. The node stays ready only if `can_stay_ready`.
     fn publish_view(&self, view: Arc<StoreView>, fork_height: Option<u64>, can_stay_ready: bool) {
         let result = Snapshot::with_known_proof(view, self.handle.load_snapshot().prover().proof());
+        self.handle.metrics().proof_build_count.inc_by(result.is_ok().into());
         self.publish_result(result, fork_height, can_stay_ready);
     }
 
@@ -288,7 +294,6 @@ impl ChainService {
         fork_height: Option<u64>,
         can_stay_ready: bool,
     ) {
-        self.handle.metrics().proof_build_count.inc();
         let _guard = self.publish_lock.lock();
         let old_snapshot = self.handle.load_snapshot();
         match result {

@@ -47,6 +47,11 @@ impl Snapshot {
         Self { is_ready: false, is_awaiting_repair: true, ..self.clone() }
     }
 
+    /// Reverses [`Self::with_pending_repair`], except for the readiness.
+    pub(crate) fn with_completed_repair(self) -> Self {
+        Self { is_awaiting_repair: false, ..self }
+    }
+
     /// Returns whether the node stores a later tip, which it cannot serve until a repair ends.
     pub(crate) fn is_awaiting_repair(&self) -> bool {
         self.is_awaiting_repair

@@ -62,6 +62,11 @@ async fn wait_for_damage_report(node: &TestNode, path: &Path) {
 async fn wait_for_repairs(node: &TestNode, chain: &MemoryChain, expected_count: u64) {
     wait_until("the repairs end", || node.node.handle().metrics().repair_count.get() == expected_count).await;
     node.wait_for_chain(chain).await;
+    let metrics = node.node.handle().metrics();
+    wait_until("no tip has two proofs", || {
+        metrics.proof_build_count.get() <= metrics.tip_change_count.get() + 1
+    })
+    .await;
     assert_eq!(describe_problems(node), "");
     assert_eq!(StoreView::open(&node.setup.config.data_directory).unwrap().verify_chain(|_| {}).defects, []);
 }
