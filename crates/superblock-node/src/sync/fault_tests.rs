@@ -225,11 +225,10 @@ async fn measure_padded_blocks(is_outbound: bool, padding_interval: Duration) ->
 #[tokio::test(start_paused = true)]
 async fn first_announcer_that_sends_other_messages_delays_a_block_by_under_4_s() {
     for padding_interval in [1, 2, 5, 8].map(Duration::from_millis) {
-        // An outbound peer looks like a slow link until the first stall, which its timeout can precede.
-        for (is_outbound, first_index) in [(false, 0), (true, 2)] {
+        for is_outbound in [false, true] {
             let durations = measure_padded_blocks(is_outbound, padding_interval).await;
             assert!(
-                durations[first_index..].iter().all(|duration| *duration < Duration::from_secs(4)),
+                durations.iter().all(|duration| *duration < Duration::from_secs(4)),
                 "is_outbound {is_outbound}, padding_interval {padding_interval:?}: {durations:?}"
             );
         }

@@ -315,7 +315,7 @@ impl Table {
             }
         }
         if let Some(download) = tag.download_id.and_then(|id| self.downloads.get_mut(&id)) {
-            download.record_response(context, tag.index, response);
+            download.record_response(context, tag, response);
         }
     }
 
@@ -414,11 +414,19 @@ impl Table {
         let context = &self.context;
         let stall_times = self.downloads.values().filter_map(|download| download.get_stall_time(context));
         let commit_times = self.downloads.values().filter_map(|download| download.get_commit_time(context));
+        let probe_times =
+            self.downloads.values().filter_map(|download| Some(download.plan_probe(context)?.0));
         let get_peer_time = |peer: &PeerState| {
             peer.close_reason.as_ref().map(|_| context.now).or(peer.get_assignment_time(context))
         };
-        let next_time =
-            context.peers.values().filter_map(get_peer_time).chain(stall_times).chain(commit_times).min();
+        let next_time = context
+            .peers
+            .values()
+            .filter_map(get_peer_time)
+            .chain(stall_times)
+            .chain(commit_times)
+            .chain(probe_times)
+            .min();
         (std::mem::take(&mut self.context.actions), next_time)
     }
 

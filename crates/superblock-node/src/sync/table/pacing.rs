@@ -2,6 +2,7 @@
 //!
 //! A slow source and a slow local link look alike, and on a slow link each repeated request slows the download further.
 //! So a download counts as stalled only while all its sources together send far less than the link is known to carry.
+//! While that rate is low, a *probe* of 4 KiB from an idle source can show that the link carries more.
 
 use std::time::Duration;
 
@@ -25,15 +26,30 @@ const MAXIMUM_SILENCE: Duration = Duration::from_secs(2);
 const MAXIMUM_CREDIT: Duration = Duration::from_secs(1);
 /// A repeated request that is answered within this time shows a slow source, and one that is not shows a slow link.
 const REPETITION_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a download waits for a response before its first probe of the link. Each later wait is eight times as long.
+const PROBE_DELAY: Duration = Duration::from_millis(300);
+/// The time besides the round trip in which the 4 KiB of a probe show a link with twice [`HIGHEST_RATE`].
+const PROBE_DURATION: Duration = Duration::from_millis(16);
 
-/// A quarter of the rate that the node's link has shown, in bytes per second, or `None` before it has shown any.
-#[derive(Default)]
-pub(super) struct MinimumRate(Option<f64>);
+/// A quarter of the rate that the node's link has shown, in bytes per second.
+#[derive(Debug, Default, PartialEq)]
+pub(super) enum MinimumRate {
+    #[default]
+    Unknown,
+    /// The link may carry more.
+    Shown(f64),
+    /// Two sources together were no faster.
+    Limited(f64),
+}
 
 impl MinimumRate {
     /// Inbound peers cost nothing, so only a measurement excuses a slow one.
     fn get_rate(&self, is_outbound: bool) -> f64 {
-        self.0.unwrap_or(if is_outbound { INITIAL_RATE } else { HIGHEST_RATE })
+        match self {
+            Self::Shown(rate) | Self::Limited(rate) => *rate,
+            Self::Unknown if is_outbound => INITIAL_RATE,
+            Self::Unknown => HIGHEST_RATE,
+        }
     }
 }
 
@@ -48,11 +64,22 @@ pub(super) struct Pacer {
     stall_count: u32,
     /// When an outbound peer was first asked after such a stall.
     repetition_time: Option<Instant>,
+    probe_delay: Duration,
+    /// The index and the time of the last probe.
+    probe: Option<(u64, Instant)>,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { window: 0, received_byte_count: 0, progress_time: now, stall_count: 0, repetition_time: None }
+        Self {
+            window: 0,
+            received_byte_count: 0,
+            progress_time: now,
+            stall_count: 0,
+            repetition_time: None,
+            probe_delay: PROBE_DELAY,
+            probe: None,
+        }
     }
 
     /// `is_first` means that no other request is awaited.
@@ -95,12 +122,15 @@ impl Pacer {
         // Only two sources that are slow together show a slow link.
         match self.repetition_time.map(|time| now - time) {
             Some(wait) if wait < REPETITION_TIMEOUT && duration <= wait => {
-                minimum_rate.0 = Some(HIGHEST_RATE)
+                *minimum_rate = MinimumRate::Shown(HIGHEST_RATE)
             }
             _ if byte_count < SAMPLE_BYTE_COUNT => {}
-            Some(wait) if wait >= REPETITION_TIMEOUT => minimum_rate.0 = Some(rate),
-            _ if rate > minimum_rate.get_rate(true) => minimum_rate.0 = Some(rate),
-            _ => {}
+            Some(wait) if wait >= REPETITION_TIMEOUT => *minimum_rate = MinimumRate::Limited(rate),
+            _ if rate <= minimum_rate.get_rate(true) => {}
+            _ if matches!(minimum_rate, MinimumRate::Limited(_)) => {
+                *minimum_rate = MinimumRate::Limited(rate)
+            }
+            _ => *minimum_rate = MinimumRate::Shown(rate),
         }
     }
 
@@ -115,6 +145,33 @@ impl Pacer {
         self.progress_time + (silence.max(MINIMUM_SILENCE) * (self.stall_count + 1)).min(MAXIMUM_SILENCE)
     }
 
+    /// Returns when another source should send a probe, if the oldest awaited request was sent at `request_time`.
+    pub fn get_probe_time(&self, request_time: Instant, minimum_rate: &MinimumRate) -> Option<Instant> {
+        let start_time = self.probe.map_or(request_time, |(_, time)| time.max(request_time));
+        let is_needed =
+            minimum_rate.get_rate(true) < HIGHEST_RATE && !matches!(minimum_rate, MinimumRate::Limited(_));
+        is_needed.then(|| start_time + self.probe_delay)
+    }
+
+    pub fn record_probe(&mut self, index: u64, now: Instant) {
+        (self.probe, self.probe_delay) = (Some((index, now)), 8 * self.probe_delay);
+    }
+
+    /// Raises `minimum_rate` if `index` is that of the probe, and its response took hardly more than `round_trip`.
+    pub fn record_probe_response(
+        &self,
+        index: u64,
+        round_trip: Duration,
+        minimum_rate: &mut MinimumRate,
+        now: Instant,
+    ) {
+        if self.probe.is_some_and(|(probe_index, time)| {
+            probe_index == index && now <= time + round_trip + PROBE_DURATION
+        }) {
+            *minimum_rate = MinimumRate::Shown(HIGHEST_RATE);
+        }
+    }
+
     pub fn record_stall(&mut self, now: Instant) {
         (self.progress_time, self.stall_count) = (now, self.stall_count + 1);
     }
@@ -122,12 +179,15 @@ impl Pacer {
 
 #[test]
 fn only_a_repetition_that_has_waited_lowers_the_minimum_rate() {
-    for (wait, expected) in [(Duration::from_millis(10), HIGHEST_RATE), (REPETITION_TIMEOUT, 4096.0)] {
-        let (now, mut minimum_rate) = (Instant::now(), MinimumRate(Some(HIGHEST_RATE)));
+    for (wait, expected) in [
+        (Duration::from_millis(10), MinimumRate::Shown(HIGHEST_RATE)),
+        (REPETITION_TIMEOUT, MinimumRate::Limited(4096.0)),
+    ] {
+        let (now, mut minimum_rate) = (Instant::now(), MinimumRate::Shown(HIGHEST_RATE));
         let mut pacer = Pacer::new(now);
         pacer.record_stall(now);
         pacer.record_request(true, true, now);
         pacer.record_sample(SAMPLE_BYTE_COUNT, Duration::from_secs(4), &mut minimum_rate, now + wait);
-        assert_eq!(minimum_rate.0, Some(expected));
+        assert_eq!(minimum_rate, expected);
     }
 }

@@ -4,14 +4,14 @@ use superblock_chain::payload::check_payload;
 use tokio::time::Instant;
 
 use super::{
-    Context, PeerId, Peers,
+    Context, PeerId, Peers, RequestTag,
     blocks::count_body_bytes,
     download::Download,
     headers::BATCH_LENGTH,
     sources::{RESPONSE_LIMIT, SentRequest},
 };
 use crate::{
-    peer::protocol::{PeerRequest, PeerResponse},
+    peer::protocol::{MAXIMUM_HASH_COUNT, PeerRequest, PeerResponse},
     sync::validate::PendingBatch,
 };
 
@@ -72,6 +72,13 @@ impl Download {
                 self.abandon_requests(peer_id);
             }
         }
+        if let Some((_, peer_id)) = self.plan_probe(context).filter(|(time, _)| *time <= context.now) {
+            // The short response updates the peer's round trip.
+            let [_, index] = [1, MAXIMUM_HASH_COUNT].map(|count| {
+                context.send_request(peer_id, Some(self.id), PeerRequest::Hashes(vec![0; count]))
+            });
+            self.pacer.record_probe(index, context.now);
+        }
         while !self.is_ending {
             let choose_source = |request| {
                 let byte_count = match &request {
@@ -125,6 +132,19 @@ impl Download {
         (self.sources.members.len() > 1).then(|| self.pacer.get_stall_time(latency, &context.minimum_rate))
     }
 
+    /// Returns the time of the next probe, and the nearest idle outbound source, while an outbound one owes bodies.
+    pub fn plan_probe(&self, context: &Context) -> Option<(Instant, PeerId)> {
+        let is_suspect = |sent: &&SentRequest| {
+            matches!(sent.request, PeerRequest::Bodies(_)) && context.peers[&sent.peer_id].is_outbound
+        };
+        let request_time = self.sources.list_awaited_requests().find(is_suspect)?.time;
+        let time = self.pacer.get_probe_time(request_time, &context.minimum_rate)?;
+        let is_idle = |id: &&PeerId| context.peers[id].is_outbound && context.peers[id].pending_weight == 0;
+        let peer_id =
+            self.sources.members.keys().filter(is_idle).min_by_key(|id| context.peers[id].round_trip)?;
+        Some((time, *peer_id))
+    }
+
     fn set_requested(&mut self, request: &PeerRequest, is_requested: bool) {
         match request {
             PeerRequest::Bodies(bodies) => self.blocks.set_requested(bodies, is_requested),
@@ -160,7 +180,11 @@ impl Download {
         }
     }
 
-    pub fn record_response(&mut self, context: &mut Context, index: u64, response: PeerResponse) {
+    pub fn record_response(&mut self, context: &mut Context, tag: RequestTag, response: PeerResponse) {
+        let index = tag.index;
+        if let (Some(peer), PeerResponse::Hashes(_)) = (context.peers.get(&tag.peer_id), &response) {
+            self.pacer.record_probe_response(index, peer.round_trip, &mut context.minimum_rate, context.now);
+        }
         let Some(sent) = self.sources.requests.extract_if(.., |sent| sent.index == index).next() else {
             return;
         };

@@ -99,7 +99,7 @@ fn bytes_beyond_the_size_of_a_response_are_no_progress() {
     let stall_index = (1..100).find(|index| {
         fixture.table.record_bytes(1, index * 50_000);
         fixture.poll_table(Duration::from_millis(500));
-        fixture.requests.len() > 1
+        fixture.requests.iter().filter(|(_, request)| matches!(request, PeerRequest::Bodies(_))).count() > 1
     });
     assert_eq!(stall_index, Some(9));
 }
