@@ -126,7 +126,7 @@ fn add_peer_seeds(add_seed: AddSeed) {
         PeerRequest::Headers(HeaderRange { parent_height: 3, last_height: 12, last_hash: None }),
         PeerRequest::Bodies(vec![(5, view.read_record(5).unwrap().payload_root)]),
         PeerRequest::Transactions(vec![Hash::ZERO]),
-        PeerRequest::ShortBody(5, view.read_record(5).unwrap().payload_root),
+        PeerRequest::ShortBody(5, view.read_record(5).unwrap().payload_root, 1),
         PeerRequest::BodyPart(5, view.read_record(5).unwrap().payload_root, vec![0]),
     ] {
         add_seed("peer_message", &encode(&Message::Response(respond_from_chain(view, &request).unwrap())));

@@ -116,7 +116,7 @@ async fn forward_bytes(
 }
 
 /// Returns the node's and the peer's end of an encrypted connection across `links`.
-async fn open_link(links: Vec<Arc<MemoryLink>>, round_trip: Duration) -> [Link<DuplexStream>; 2] {
+pub async fn open_link(links: Vec<Arc<MemoryLink>>, round_trip: Duration) -> [Link<DuplexStream>; 2] {
     let [(node_stream, node_side), (peer_stream, peer_side)] = [(); 2].map(|()| duplex(BUFFER_LENGTH));
     tokio::spawn(async move {
         let ((node_reader, node_writer), (peer_reader, peer_writer)) = (split(node_side), split(peer_side));

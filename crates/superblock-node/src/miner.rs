@@ -1,6 +1,9 @@
 //! The rate-limited miner. It mines only while the node is ready or awaits a heavier chain's blocks, and its clock is not disputed.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use superblock_chain::{ChainState, ChainView, Hash, Transaction, Work, payload};
 use superblock_proof::Prover;
@@ -39,6 +42,7 @@ enum Progress {
 }
 
 pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
+    chain.handle.pool().is_mined_locally.store(true, Relaxed);
     let (snapshot, mut clock) = (wait_for_mining_tip(&chain).await, MiningClock::default());
     let reference_difficulty = run_blocking(move || find_reference_difficulty(snapshot.prover())).await;
     loop {

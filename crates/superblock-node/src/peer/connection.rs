@@ -25,10 +25,10 @@ use super::{
     PeerError, Violation,
     link::{Link, LinkReader, LinkWriter, split_fragments},
     protocol::{
-        Announcement, GossipAddress, MAXIMUM_MESSAGE_BYTES, MAXIMUM_PENDING_WEIGHT, Message, PeerRequest,
-        PeerResponse,
+        Announcement, GossipAddress, HeaderBatch, MAXIMUM_MESSAGE_BYTES, MAXIMUM_PENDING_WEIGHT, Message,
+        PeerRequest, PeerResponse,
     },
-    relay::{PoolFeed, RelayState},
+    relay::{PoolFeed, RelayState, time_arrival},
 };
 use crate::{NodeHandle, sleep_aligned};
 
@@ -227,6 +227,7 @@ impl Exchange<'_> {
     ) -> Result<Infallible, PeerError> {
         let (mut window_start, mut message_count) = (Instant::now(), 0);
         let permits = Arc::new(Semaphore::new(MAXIMUM_PENDING_WEIGHT as usize));
+        let byte_counter = reader.get_byte_counter();
         loop {
             if message_count == MAXIMUM_MESSAGE_RATE {
                 sleep_until(window_start + Duration::from_secs(1)).await;
@@ -238,7 +239,12 @@ impl Exchange<'_> {
                     *self.last_response_time.lock() = Instant::now();
                 }
             };
-            let message = reader.read_fragments(MAXIMUM_MESSAGE_BYTES, record_fragment).await?;
+            let read = reader.read_fragments(MAXIMUM_MESSAGE_BYTES, record_fragment);
+            let (message, speed_sample) = time_arrival(&byte_counter, read).await;
+            let message = message?;
+            if let (Some(node), Some(is_slow)) = (&self.node, speed_sample) {
+                self.peer.relay.record_speed_sample(node, is_slow);
+            }
             message_count += u32::from(!matches!(message, Message::Response(_)));
             match message {
                 Message::Hello(_) => return Err(Violation::MessageOrder.into()),
@@ -275,6 +281,19 @@ impl Exchange<'_> {
         Ok(())
     }
 
+    /// Keeps only the last header, if the peer has a slow link and has announced that block or its parent.
+    fn shorten_announcement(&self, mut announcement: Announcement) -> Announcement {
+        let (tip, peer_hash) = (announcement.tip, self.peer.announcement.borrow().tip.hash);
+        if let Some(node) = self.node.as_ref().filter(|_| self.peer.relay.is_peer_slow() && tip.height > 0)
+            && let Ok(batch) = HeaderBatch::read(&**node.load_snapshot().view(), tip.height - 1, tip.height)
+            && batch.last_hash == tip.hash
+            && [batch.parent_hash, batch.last_hash].contains(&peer_hash)
+        {
+            announcement.recent = batch;
+        }
+        announcement
+    }
+
     async fn write_messages(
         &self,
         mut writer: LinkWriter<impl AsyncWrite>,
@@ -287,7 +306,8 @@ impl Exchange<'_> {
             let message = tokio::select! {
                 biased;
                 Ok(()) = feeds.announcement.changed() => {
-                    Message::Announcement(feeds.announcement.borrow_and_update().clone())
+                    let announcement = feeds.announcement.borrow_and_update().clone();
+                    Message::Announcement(self.shorten_announcement(announcement))
                 }
                 Some(pending) = requests.recv() => {
                     let message = Message::Request(pending.request.clone());

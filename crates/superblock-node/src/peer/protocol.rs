@@ -12,7 +12,7 @@ use superblock_chain::{
 use superblock_wire::PublicKey;
 
 use super::Violation;
-pub use crate::pool::{Offer, RankClass, ShortId};
+pub use crate::pool::{Offer, RankClass, SaltedId, ShortId};
 
 /// The limit on the length of every list that has no other limit.
 pub const MAXIMUM_BATCH_LENGTH: usize = MAXIMUM_TRANSACTION_COUNT;
@@ -30,6 +30,8 @@ pub const MAXIMUM_MESSAGE_BYTES: usize = MAXIMUM_PAYLOAD_BYTES + 16 * 1024;
 /// The first [`Message::PoolSequence`] of a node that accepts [`Message::PoolUpdate`]. It is below all real sequence numbers,
 /// so it has no effect on a node of 0.4.0.
 pub const POOL_UPDATE_MARKER: u64 = 1 << 47;
+/// Replaces [`POOL_UPDATE_MARKER`] if the connection starts with [`Subscription::Repairs`].
+pub const REPAIRS_MARKER: u64 = POOL_UPDATE_MARKER + 1;
 
 /// One message in either direction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,10 +58,24 @@ pub struct PoolUpdate {
     pub is_selected: bool,
     /// Whether either end has. The receiver then requests unknown transactions without delay.
     pub is_push_link: bool,
+    /// What the sender asks to receive.
+    pub subscription: Subscription,
     /// The pushed transactions.
     pub transactions: Vec<(RankClass, Transaction)>,
     /// The other transactions.
     pub offers: Vec<Offer>,
+}
+
+/// What a node receives on one connection. One with a slow link has one `Exclusive` connection, and `Repairs` on the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subscription {
+    /// Every announced transaction or its id.
+    #[default]
+    Full,
+    /// The new transactions in long batches, and the others as for `Repairs`.
+    Exclusive,
+    /// The ids that the node has not offered itself a few seconds later.
+    Repairs,
 }
 
 impl PoolUpdate {
@@ -207,9 +223,10 @@ pub enum PeerRequest {
     TransactionIds(u64),
     /// The pool's transactions with these ids.
     Transactions(Vec<Hash>),
-    /// The short ids of the block with this height and payload root. [`PeerResponse::Bodies`] answers for a short or stable block.
+    /// The ids of the block with this height and payload root, with this salt. [`PeerResponse::Bodies`] answers for a short or
+    /// stable block.
     /// Only a sender of [`POOL_UPDATE_MARKER`] accepts this request and the following ones.
-    ShortBody(u64, Hash),
+    ShortBody(u64, Hash, u128),
     /// The transactions of that block at these ascending indexes, unless it is stable.
     BodyPart(u64, Hash, Vec<u16>),
     /// The pool's transactions with these short ids, which [`PeerResponse::Transactions`] answers.
@@ -241,7 +258,7 @@ pub enum PeerResponse {
     /// The sender's Unix time in seconds, which answers [`PeerRequest::TIME`].
     Time(u64),
     /// One id per transaction.
-    ShortBody(Vec<ShortId>),
+    ShortBody(Vec<SaltedId>),
     /// One transaction per index that the block has.
     BodyPart(Vec<Transaction>),
     /// The whole range. A sender that cannot read the state answers with [`Self::Headers`].
@@ -325,7 +342,7 @@ impl PeerRequest {
                 (1..=ids.len()).contains(id_count) && transactions.len() <= *id_count
             }
             (Self::ShortBody(..), PeerResponse::ShortBody(ids)) => ids.len() <= MAXIMUM_TRANSACTION_COUNT,
-            (Self::ShortBody(height, payload_root), _) => {
+            (Self::ShortBody(height, payload_root, _), _) => {
                 Self::Bodies(vec![(*height, *payload_root)]).accepts_response(response)
             }
             (Self::BodyPart(.., indexes), PeerResponse::BodyPart(transactions)) => {

@@ -95,13 +95,13 @@ fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResp
             bodies => PeerResponse::Bodies(bodies),
         },
         // A short response must not cost the read of a full block that may not be in the page cache.
-        PeerRequest::ShortBody(height, payload_root) if is_stable(*height) => {
+        PeerRequest::ShortBody(height, payload_root, _) if is_stable(*height) => {
             read_response(view, &PeerRequest::Bodies(vec![(*height, *payload_root)]))?
         }
         PeerRequest::BodyPart(height, ..) if is_stable(*height) => PeerResponse::Unavailable,
-        PeerRequest::ShortBody(height, payload_root) => read_bodies(view, &[(*height, *payload_root)])?
+        PeerRequest::ShortBody(height, payload_root, salt) => read_bodies(view, &[(*height, *payload_root)])?
             .pop()
-            .map_or(PeerResponse::Unavailable, shorten_body),
+            .map_or(PeerResponse::Unavailable, |body| shorten_body(body, *salt)),
         PeerRequest::BodyPart(height, payload_root, indexes) => {
             read_bodies(view, &[(*height, *payload_root)])?
                 .pop()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use superblock_chain::{Hash, payload::MAXIMUM_PAYLOAD_BYTES};
+use tokio::time::Instant;
 
 use super::{
     queues::{EntryKey, SourceQueues},
@@ -21,10 +22,14 @@ const MAXIMUM_CANDIDATE_COUNT: usize = 256;
 const MAXIMUM_RELAYED_PUSH_BYTES: usize = 512;
 /// The limit for a transaction that no peer has offered, whose push is the receiver's first copy.
 const MAXIMUM_FIRST_PUSH_BYTES: usize = 2048;
+/// Above so many bytes of pushable transactions a second, their duplicates take more packets than requests do.
+const BUSY_RATE: f64 = 40e3;
 
 #[derive(Clone, Copy)]
-pub(super) struct AnnouncedId {
+pub(crate) struct AnnouncedId {
     pub id: Hash,
+    /// Whether the transaction has just entered the pool.
+    pub is_new: bool,
     /// Whether the transaction is short and new, and so is sent without a request.
     pub is_pushed: bool,
 }
@@ -43,9 +48,19 @@ pub(super) struct Announcements {
     /// The bytes pushed since the last block. The classes of floods have their own count, so that they cannot use up that
     /// of single payments.
     pushed_byte_counts: [usize; 2],
+    /// The pushable bytes per second, averaged with a time constant of 1 s, and the time of that value.
+    push_rate: Option<(f64, Instant)>,
 }
 
 impl Announcements {
+    fn compute_push_rate(&self, now: Instant) -> f64 {
+        self.push_rate.map_or(0.0, |(rate, time)| rate * (-(now - time).as_secs_f64()).exp())
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.compute_push_rate(Instant::now()) > BUSY_RATE
+    }
+
     pub fn needs_update(&self) -> bool {
         self.shares.is_none() || !self.candidates.is_empty()
     }
@@ -68,7 +83,8 @@ impl Announcements {
     /// Makes the next update announce everything again: every rank has changed, and peers may have space for what they
     /// refused.
     pub fn record_block(&mut self) {
-        *self = Self { last_sequence: self.last_sequence, last_key: self.last_key, ..Self::default() };
+        let Self { last_sequence, last_key, push_rate, .. } = *self;
+        *self = Self { last_sequence, last_key, push_rate, ..Self::default() };
     }
 
     /// Announces the transactions of lowest rank. The cost depends only on the new offers, unless the ranking is outdated.
@@ -112,12 +128,17 @@ impl Announcements {
         let class = RankClass::from_rank(ranked.rank).max(queues.compute_least_class(ranked.entry));
         let pushed_byte_count = &mut self.pushed_byte_counts[usize::from(class.is_backlogged())];
         let is_relayed = ranked.entry.offers.iter().any(|(source, _)| source.group.is_peer_group());
-        let is_pushed = ranked.key > self.last_key
+        let is_new = ranked.key > self.last_key;
+        let is_pushed = is_new
             && byte_count <= if is_relayed { MAXIMUM_RELAYED_PUSH_BYTES } else { MAXIMUM_FIRST_PUSH_BYTES }
             && *pushed_byte_count + byte_count <= ANNOUNCED_WEIGHT;
-        *pushed_byte_count += if is_pushed { byte_count } else { 0 };
+        if is_pushed {
+            *pushed_byte_count += byte_count;
+            let now = Instant::now();
+            self.push_rate = Some((self.compute_push_rate(now) + byte_count as f64, now));
+        }
         self.last_sequence = class.to_sequence(self.last_sequence);
-        self.ids.insert(self.last_sequence, AnnouncedId { id, is_pushed });
+        self.ids.insert(self.last_sequence, AnnouncedId { id, is_new, is_pushed });
         self.sequences.insert(id, self.last_sequence);
     }
 }

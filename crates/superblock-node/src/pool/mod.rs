@@ -17,7 +17,11 @@ mod source;
 mod tests;
 mod update_timer;
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    collections::HashMap,
+    sync::{Arc, atomic::AtomicBool},
+    time::Instant,
+};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
@@ -27,7 +31,7 @@ use superblock_chain::{
 };
 
 use self::{
-    announcements::{ANNOUNCED_BLOCK_COUNT, Announcements},
+    announcements::{ANNOUNCED_BLOCK_COUNT, AnnouncedId, Announcements},
     mined_ids::MinedIds,
     overflow::OverflowFiles,
     queues::SourceQueues,
@@ -38,7 +42,7 @@ use self::{
 pub(crate) use self::{file::PoolFile, source::Origin};
 pub use self::{
     rank_class::RankClass,
-    short_id::{Offer, ShortId},
+    short_id::{Offer, SaltedId, ShortId},
 };
 use crate::NodeMetrics;
 
@@ -86,6 +90,8 @@ pub(crate) struct TransactionPool {
     eviction_counter: Counter,
     /// Expires when [`Self::update_announced_ids`] has work.
     pub update_timer: UpdateTimer,
+    /// Set by the node's miner.
+    pub is_mined_locally: AtomicBool,
     transaction_gauge: Gauge,
     byte_gauge: Gauge,
     local_gauge: Gauge,
@@ -110,6 +116,7 @@ impl TransactionPool {
             reservation: Mutex::default(),
             eviction_counter: metrics.pool_eviction_count.clone(),
             update_timer: UpdateTimer::default(),
+            is_mined_locally: AtomicBool::new(false),
             transaction_gauge: metrics.pool_transaction_count.clone(),
             byte_gauge: metrics.pool_byte_count.clone(),
             local_gauge: metrics.pool_local_percent.clone(),
@@ -274,6 +281,17 @@ impl TransactionPool {
         announcements.update_ids(queues, *epoch);
     }
 
+    /// Returns whether so many transactions arrive that peers should request them.
+    pub fn is_busy(&self) -> bool {
+        self.state.lock().announcements.is_busy()
+    }
+
+    /// Keeps those of `offers` whose transactions the pool has.
+    pub fn retain_pooled(&self, offers: &mut Vec<Offer>) {
+        let state = self.state.lock();
+        offers.retain(|(_, id)| state.queues.find_short_key(*id).is_some());
+    }
+
     pub fn get_last_sequence(&self) -> u64 {
         self.state.lock().announcements.last_sequence
     }
@@ -283,12 +301,12 @@ impl TransactionPool {
     pub fn visit_announced(
         &self,
         after_sequence: u64,
-        mut visit: impl FnMut(u64, &Hash, Option<&Transaction>) -> bool,
+        mut visit: impl FnMut(u64, &AnnouncedId, Option<&Transaction>) -> bool,
     ) -> bool {
         let state = self.state.lock();
         state.announcements.ids.range(after_sequence.saturating_add(1)..).all(|(sequence, announced)| {
             let pushed = announced.is_pushed.then(|| state.queues.find_transaction(&announced.id));
-            visit(*sequence, &announced.id, pushed.flatten())
+            visit(*sequence, announced, pushed.flatten())
         })
     }
 
@@ -312,11 +330,15 @@ impl TransactionPool {
         clone_block_prefix(ids.iter().map(|id| state.find_short_transaction(*id)))
     }
 
-    /// Returns the pool's transaction for each of `ids` that it has, or `None` if those exceed one block.
-    pub fn find_transactions(&self, ids: &[ShortId]) -> Option<Vec<Option<Transaction>>> {
-        let (state, mut byte_count) = (self.state.lock(), 0);
-        let find_transaction = |id: &ShortId| {
-            let transaction = state.find_short_transaction(*id);
+    /// Returns the pool's transaction for each of `ids` that names exactly one, or `None` if those exceed one block.
+    pub fn find_transactions(&self, ids: &[SaltedId], salt: u128) -> Option<Vec<Option<Transaction>>> {
+        let (state, mut byte_count, mut matches) = (self.state.lock(), 0, HashMap::new());
+        for id in state.queues.list_ids() {
+            matches.entry(SaltedId::new(&id, salt)).and_modify(|found| *found = None).or_insert(Some(id));
+        }
+        let find_transaction = |id: &SaltedId| {
+            let transaction =
+                matches.get(id).and_then(|found| state.queues.find_transaction(found.as_ref()?));
             byte_count += transaction.map_or(0, |transaction| transaction.0.len());
             (byte_count <= MAXIMUM_PAYLOAD_BYTES).then(|| transaction.cloned())
         };

@@ -352,8 +352,8 @@ fn a_flood_is_pushed_up_to_two_blocks_per_tip_and_leaves_payments_pushed() {
     let list_pushed_ids = |fixture: &Fixture, after_sequence| {
         let mut ids = Vec::new();
         fixture.pool.update_announced_ids();
-        fixture.pool.visit_announced(after_sequence, |_, id, transaction| {
-            ids.extend(transaction.map(|_| *id));
+        fixture.pool.visit_announced(after_sequence, |_, announced, transaction| {
+            ids.extend(transaction.map(|_| announced.id));
             true
         });
         ids

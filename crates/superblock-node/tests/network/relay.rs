@@ -6,8 +6,8 @@ use superblock_chain::{MemoryChain, Transaction};
 use superblock_node::peer::{
     link::Link,
     protocol::{
-        Announcement, Message, POOL_UPDATE_MARKER, PeerRequest, PeerResponse, PoolUpdate, RankClass, ShortId,
-        SyncStatus,
+        Announcement, Message, POOL_UPDATE_MARKER, PeerRequest, PeerResponse, PoolUpdate, RankClass,
+        SaltedId, ShortId, SyncStatus,
     },
     respond_from_chain,
 };
@@ -310,7 +310,7 @@ async fn serve_next_block(change_response: impl Fn(&mut PeerResponse)) -> Vec<Pe
 async fn next_block_transfers_only_the_transactions_that_the_pool_lacks() {
     let requests = serve_next_block(|_| {}).await;
     assert!(
-        matches!(&requests[..], [PeerRequest::ShortBody(11, _), PeerRequest::BodyPart(11, _, indexes)] if indexes == &[7, 90]),
+        matches!(&requests[..], [PeerRequest::ShortBody(11, ..), PeerRequest::BodyPart(11, _, indexes)] if indexes == &[7, 90]),
         "{requests:?}"
     );
 }
@@ -331,9 +331,15 @@ fn stable_block_is_served_only_whole() {
     chain.mine_block(chain.state().tip().header.timestamp + BLOCK_INTERVAL, body.clone());
     let payload_root = chain.state().tip().payload_root;
     let requests =
-        [PeerRequest::ShortBody(11, payload_root), PeerRequest::BodyPart(11, payload_root, vec![])];
+        [PeerRequest::ShortBody(11, payload_root, 7), PeerRequest::BodyPart(11, payload_root, vec![])];
     for (depth, expected) in [
-        (31, [PeerResponse::ShortBody(vec![compute_short_id(&body[0])]), PeerResponse::BodyPart(vec![])]),
+        (
+            31,
+            [
+                PeerResponse::ShortBody(vec![SaltedId::new(&body[0].compute_id(), 7)]),
+                PeerResponse::BodyPart(vec![]),
+            ],
+        ),
         (32, [PeerResponse::Bodies(vec![body]), PeerResponse::Unavailable]),
     ] {
         let chain = extend_chain(&chain, depth);

@@ -4,13 +4,15 @@ use std::{pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use tokio::time::{Instant, Sleep};
 
-use super::select_push_links;
+use super::{needs_supplier, select_push_links};
 use crate::{
     NodeHandle,
     clock::compute_aligned_deadline,
     peer::{
         Peer,
-        protocol::{MAXIMUM_BATCH_LENGTH, Message, POOL_UPDATE_MARKER, PoolUpdate},
+        protocol::{
+            MAXIMUM_BATCH_LENGTH, Message, POOL_UPDATE_MARKER, PoolUpdate, REPAIRS_MARKER, Subscription,
+        },
     },
     pool::{RankClass, ShortId},
     sleep_aligned,
@@ -21,6 +23,8 @@ const MAXIMUM_INTERVAL: Duration = Duration::from_millis(2500);
 /// The least time from one update with news to the next that pushes nothing. Each such update causes a request, and
 /// both take packets of their own.
 const OFFER_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a keepalive that answers the peer's waits for a late one.
+const KEEPALIVE_TOLERANCE: Duration = Duration::from_millis(200);
 /// An update ends after the transaction that reaches this size, so that it delays no block for long.
 const MAXIMUM_PUSHED_BYTES: usize = 16 << 10;
 
@@ -30,10 +34,13 @@ pub(in crate::peer) struct PoolFeed<'a> {
     peer: &'a Peer,
     interval: Duration,
     timer: Pin<Box<Sleep>>,
+    message_time: Instant,
     has_sent_marker: bool,
     sent_sequence: u64,
-    /// The `is_selected` of the last update, if there was one.
-    sent_selection: Option<bool>,
+    /// The `is_selected` and the `subscription` of the last update, if there was one.
+    sent_selection: Option<(bool, Subscription)>,
+    /// The peer's subscription at the last update.
+    served_subscription: Subscription,
     /// Whether the last update had no space for all that was announced.
     is_truncated: bool,
     /// When [`OFFER_INTERVAL`] ends.
@@ -41,7 +48,7 @@ pub(in crate::peer) struct PoolFeed<'a> {
 }
 
 impl<'a> PoolFeed<'a> {
-    /// Returns a feed that has a message at least once per `keepalive_interval`.
+    /// Returns a feed that has a message once per `keepalive_interval`, plus at most [`KEEPALIVE_TOLERANCE`].
     pub fn new(node: Option<&'a NodeHandle>, peer: &'a Peer, keepalive_interval: Duration) -> Self {
         let interval = keepalive_interval.min(MAXIMUM_INTERVAL);
         Self {
@@ -49,9 +56,11 @@ impl<'a> PoolFeed<'a> {
             peer,
             interval,
             timer: Box::pin(sleep_aligned(interval)),
+            message_time: Instant::now(),
             has_sent_marker: false,
             sent_sequence: 0,
             sent_selection: None,
+            served_subscription: Subscription::Full,
             is_truncated: false,
             next_offer_time: Instant::now(),
         }
@@ -60,20 +69,38 @@ impl<'a> PoolFeed<'a> {
     /// Returns the next message, which must be sent. Cancel safe.
     pub async fn wait_for_message(&mut self) -> Message {
         if !std::mem::replace(&mut self.has_sent_marker, true) {
-            return Message::PoolSequence(self.node.map_or(0, |_| POOL_UPDATE_MARKER));
+            let get_marker = |node| if needs_supplier(node) { REPAIRS_MARKER } else { POOL_UPDATE_MARKER };
+            return Message::PoolSequence(self.node.map_or(0, get_marker));
         }
         loop {
             let is_due = self.is_truncated
                 || tokio::select! {
                     biased;
                     () = &mut self.timer => true,
-                    () = self.peer.relay.feed_changes.notified() => false,
+                    () = self.peer.relay.feed_changes.notified() => {
+                        self.peer.relay.has_repairs_update.swap(false, Relaxed)
+                            && self.answers_keepalives()
+                            && self.message_time.elapsed() >= self.interval / 4
+                    }
                 };
             if let Some(message) = self.build_message(is_due) {
-                self.timer.as_mut().reset(compute_aligned_deadline(self.interval));
+                self.message_time = Instant::now();
+                let deadline = match self.answers_keepalives() {
+                    true => self.message_time + self.interval + KEEPALIVE_TOLERANCE,
+                    false => compute_aligned_deadline(self.interval),
+                };
+                let latest_time = self.peer.relay.deferred_offers.lock().get_latest_time();
+                self.timer.as_mut().reset(latest_time.map_or(deadline, |time| time.min(deadline)));
                 return message;
             }
         }
+    }
+
+    /// Returns whether the keepalive is sent when the peer's arrives, so that it carries TCP's acknowledgement.
+    fn answers_keepalives(&self) -> bool {
+        let relay = &self.peer.relay;
+        *relay.peer_subscription.lock() == Subscription::Repairs
+            && *relay.own_subscription.lock() == Subscription::Full
     }
 
     fn build_message(&mut self, is_due: bool) -> Option<Message> {
@@ -90,7 +117,7 @@ impl<'a> PoolFeed<'a> {
     }
 
     /// Unless `is_due`, returns an update only if a push link has news for the peer, or the selection has changed.
-    /// News that consists only of ids waits for `next_offer_time`.
+    /// News that consists only of ids, and all news for a slow peer, waits for `next_offer_time`.
     fn build_update(&mut self, node: &NodeHandle, is_due: bool) -> Option<PoolUpdate> {
         let (relay, is_first) = (&self.peer.relay, self.sent_selection.is_none());
         if is_first {
@@ -98,28 +125,49 @@ impl<'a> PoolFeed<'a> {
             self.sent_sequence = 0;
         }
         if is_due || is_first {
-            select_push_links(node.list_connections());
+            select_push_links(node);
         }
+        let subscription = *relay.own_subscription.lock();
         let mut update = PoolUpdate {
             is_selected: relay.is_selected.load(Relaxed),
             is_push_link: relay.is_push_link(),
-            transactions: Vec::new(),
-            offers: Vec::new(),
+            subscription,
+            ..PoolUpdate::default()
         };
-        let is_needed = is_due || self.sent_selection != Some(update.is_selected);
-        if !is_needed && !update.is_push_link {
+        let (selection, demand) = ((update.is_selected, subscription), *relay.peer_subscription.lock());
+        // What the peer lacks is unknown if it has had other push links, or none.
+        let is_new_demand = demand != self.served_subscription && demand != Subscription::Repairs;
+        let is_needed = is_due || is_new_demand || self.sent_selection != Some(selection);
+        if !is_needed && (!update.is_push_link || demand == Subscription::Repairs) {
             return None;
         }
-        let (mut last_sequence, mut has_news) = (self.sent_sequence, false);
         // A peer that downloads several blocks needs its link for them.
         let peer_height = self.peer.announcement.borrow().tip.height;
         let can_push = update.is_push_link
             && !is_first
-            && peer_height.saturating_add(1) >= node.load_snapshot().tip().height;
-        let (mut received_ids, mut byte_count) = (relay.inbox.received_ids.lock(), 0);
-        let is_complete = node.pool().visit_announced(self.sent_sequence, |sequence, id, pushed| {
-            let (class, id) = (RankClass::from_sequence(sequence), ShortId::from(id));
-            let is_news = update.is_push_link && !received_ids.contains(&id);
+            && !is_new_demand
+            && peer_height.saturating_add(1) >= node.load_snapshot().tip().height
+            && (demand == Subscription::Exclusive || !node.pool().is_busy());
+        let (mut received_ids, mut deferred) =
+            (relay.inbox.received_ids.lock(), relay.deferred_offers.lock());
+        let (mut last_sequence, mut has_news, mut byte_count) = (self.sent_sequence, false, 0);
+        let (mut later_offers, free_count) = (Vec::new(), deferred.count_free_entries());
+        let is_complete = node.pool().visit_announced(self.sent_sequence, |sequence, announced, pushed| {
+            let (class, id) = (RankClass::from_sequence(sequence), ShortId::from(&announced.id));
+            last_sequence = sequence;
+            if demand != Subscription::Full {
+                if deferred.has_received(&id) {
+                    return true;
+                }
+                let is_urgent = demand == Subscription::Exclusive && (announced.is_new || is_new_demand);
+                if !is_urgent && later_offers.len() < free_count {
+                    later_offers.push((class, id));
+                    return true;
+                }
+            }
+            let is_news = update.is_push_link
+                && !received_ids.contains(&id)
+                && (subscription == Subscription::Full || announced.is_new);
             match pushed.filter(|_| can_push && is_news) {
                 Some(transaction) => {
                     byte_count += transaction.0.len();
@@ -127,10 +175,10 @@ impl<'a> PoolFeed<'a> {
                 }
                 None => update.offers.push((class, id)),
             }
-            (last_sequence, has_news) = (sequence, has_news || is_news);
+            has_news |= is_news;
             byte_count < MAXIMUM_PUSHED_BYTES && update.count_entries() < MAXIMUM_BATCH_LENGTH
         });
-        if is_complete && !is_needed && update.transactions.is_empty() {
+        if is_complete && !is_needed && (update.transactions.is_empty() || demand != Subscription::Full) {
             if !has_news {
                 return None;
             }
@@ -146,8 +194,14 @@ impl<'a> PoolFeed<'a> {
         if is_complete {
             received_ids.clear();
         }
-        (self.sent_sequence, self.sent_selection) = (last_sequence, Some(update.is_selected));
-        self.is_truncated = !is_complete;
+        deferred.defer_offers(later_offers);
+        let limit = MAXIMUM_BATCH_LENGTH - update.count_entries();
+        let mut due_offers = deferred.take_offers(limit, is_new_demand);
+        self.is_truncated = !is_complete || due_offers.len() == limit;
+        node.pool().retain_pooled(&mut due_offers);
+        update.offers.extend(due_offers);
+        (self.sent_sequence, self.sent_selection) = (last_sequence, Some(selection));
+        self.served_subscription = demand;
         Some(update)
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     blocking::run_blocking,
     peer::{
         Peer,
-        protocol::{PeerRequest, PeerResponse, ShortId},
+        protocol::{PeerRequest, PeerResponse, SaltedId},
     },
 };
 
@@ -40,11 +40,12 @@ async fn rebuild_body(
     height: u64,
     payload_root: Hash,
 ) -> Option<PeerResponse> {
-    let ids = match peer.send_request(PeerRequest::ShortBody(height, payload_root)).await {
+    let salt = rand::random();
+    let ids = match peer.send_request(PeerRequest::ShortBody(height, payload_root, salt)).await {
         PeerResponse::ShortBody(ids) => ids,
         response => return Some(response),
     };
-    let slots = handle.pool().find_transactions(&ids)?;
+    let slots = handle.pool().find_transactions(&ids, salt)?;
     let indexes =
         Vec::from_iter((0..).zip(&slots).filter(|(_, slot)| slot.is_none()).map(|(index, _)| index));
     let mut missing = Vec::new().into_iter();
@@ -63,11 +64,13 @@ async fn rebuild_body(
 }
 
 /// Returns the response to [`PeerRequest::ShortBody`].
-pub(in crate::peer) fn shorten_body(body: Vec<Transaction>) -> PeerResponse {
+pub(in crate::peer) fn shorten_body(body: Vec<Transaction>, salt: u128) -> PeerResponse {
     if body.iter().map(|transaction| transaction.0.len()).sum::<usize>() <= MAXIMUM_WHOLE_BYTES {
         return PeerResponse::Bodies(vec![body]);
     }
-    PeerResponse::ShortBody(body.iter().map(|transaction| ShortId::from(&transaction.compute_id())).collect())
+    PeerResponse::ShortBody(
+        body.iter().map(|transaction| SaltedId::new(&transaction.compute_id(), salt)).collect(),
+    )
 }
 
 /// Returns the response to [`PeerRequest::BodyPart`].
