@@ -41,7 +41,7 @@ and through a SOCKS proxy with delays of 0.2 to 1 s. Each wallet had its own add
 | A rolling upgrade from 0.4.0 with a fifth of old wallets, at those lighter settings | de44a429 | 9,584 and 563 | 100% | 0 |
 
 No monitor marked an honest key as faulty. In the third run, 11 recorded calls named an honest peer in `stalled_peers`, none after a ticket in a datagram; some peers were then dead or catching up.
-That run also ended with 19 s without a block, at a mean interval of 2 s, so its last 16 sends were not yet mined. No log shows a cause.
+That run also ended with 19 s without a block, at a mean interval of 2 s, so its last 16 sends were not yet mined. No log shows a cause, and a reading of the miner found none. It pauses while its node is unready; by chance alone, one interval in 13,000 is that long.
 
 A retry keeps its position: all 680 retries of the load verified, and 43 of the 44 recorded ones were not refused as `overloaded` again. But a refusal comes at once only if the first ticket is too late.
 With a timeout of 5 s, 39 of 44 took under 2 s. With 30 s, all 680 came later, at a median of 27 s.

@@ -85,6 +85,52 @@ The ratio is `downlink_ratio` of `scripts/measure-transactions --downlink-kilobi
 Only the longest transactions meet the target. By calculation, the rest at 2 KiB is 5% for the headers of full packets, 10% for an id from each of 16 peers, and the packets of offers, requests and
 block announcements. At 250 bytes the ids alone add 83%, and the fair pool needs each of them. Requests would remove the other copies there, but doubled the delay in the table of options.
 
+## One supplier
+
+The bytes that a follower received at 100 sends of 250 bytes a second on 1 Mbit/s, per byte of transactions. Each column is one run with a packet capture and a log of the messages.
+
+| | before, 20 s | one supplier, 20 s | and salted ids, 60 s | and answered keepalives, 60 s | least with 16 peers, calculated |
+|---|---|---|---|---|---|
+| transactions | 2.39 | 1.07 | 1.04 | 1.03 | 1.01 |
+| announced ids | 0.49 | 0.001 | 0.010 | 0.004 | 0 |
+| ids in blocks | 0.071 | 0.072 | 0.016 | 0.016 | 0.016 |
+| block announcements | 0.043 | 0.013 | 0.021 | 0.021 | 0.018 |
+| Noise frames, keepalives, handshakes, probes | 0.05 | 0.04 | 0.03 | 0.03 | 0.03 |
+| packet headers | 0.19 | 0.079 | 0.079 | 0.080 | 0.071 |
+| bare acknowledgements | 0.10 | 0.039 | 0.049 | 0.033 | 0.024 |
+| **ratio** | 3.34 | 1.30 | 1.24 | 1.21 | 1.17 |
+
+One connection would need 1.08. The rest of the least is a fixed 2.4 kB/s, so no relay with 16 peers reaches 1.2 below about 20 kB/s of such transactions, at a block every 6 s.
+
+- **Only a node on a slow link has one supplier.** If all had, the push links would not connect the network. A miner has none, because the fair pool needs every offer.
+- **The spacing of packets shows the link.** At 60% of its rate no queue does. That took 0.8 to 2.2 s, during which the duplicates add up to 0.07 in a run of 20 s.
+- **The other peers wait 4 s for the follower's own ids,** and offer the rest. Its uplink therefore carries as many ids as before. Four-byte ids there would save about 0.02, but their receivers could not request them. That was not built.
+- **A keepalive answers the follower's,** and so carries the acknowledgement of its three packets.
+
+The first run detected nothing, because the script limited `gso_max_size` too late: older connections passed 12 KB through the limiter as one packet.
+
+Release builds of commit 8167553d's relay, three runs each:
+
+| sends a second, bytes; downlink | ratio |
+|---|---|
+| 4, 16,384; 2 Mbit/s | 1.18, 1.10, 1.11 |
+| 30, 2,048; 2 Mbit/s | 1.12, 1.12, 1.11 |
+| 100, 250; 1 Mbit/s | 1.23, 1.29, 1.24 |
+| the same for 60 s | 1.20, 1.28, 1.23 |
+| the same for 20 s, with half of the nodes on 0.4.0 | 6.3, 4.9, 4.6 |
+
+The runs of 1.28 and 1.29 were not examined. A transaction reached the follower in 0.45 s on average. While 10 of the 20 nodes were paused, the longest delays of three runs were 9.0, 3.5 and 4.9 s.
+
+## A busy network
+
+At 300 sends a second, the duplicates on push links were most of the packets. Above 40 kB/s a node now sends only ids. With updates 250 ms apart, a send took 16.4 segments and 513 ms,
+and with 500 ms 14.0 segments and 777 ms, in one run each. The first leaves no margin below a fifth of 0.4.0's best run. The cost is a delay that is four times as long, at over 9 times the chain's capacity.
+
+| per send, alternately | segments, 0.4.0 | now | CPU ms, 0.4.0 | now | mean delay ms, 0.4.0 | now |
+|---|---|---|---|---|---|---|
+| 5 a second | 1,324, 1,327, 1,382 | 141, 142, 142 | 96, 103, 103 | 11.8, 12.0, 12.4 | 40, 48, 47 | 44, 28, 54 |
+| 300 a second | 96, 84, 100 | 14.6, 14.5, 14.3 | 8.0, 8.2, 8.2 | 1.44, 1.42, 1.34 | 79, 77, 84 | 763, 732, 731 |
+
 ## Details, each with the case that needs it
 
 - **New offers are ranked against stored shares.** A whole ranking visits 16 offers of up to 2,048 transactions. It now runs after a block, or for over 256 offers at once.
