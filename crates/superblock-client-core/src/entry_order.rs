@@ -21,6 +21,8 @@ pub(crate) struct EntryOrder {
     replica_offset: usize,
     /// The machines of listed entries that have been chosen before the peers.
     listed_choices: BTreeSet<Endpoint>,
+    /// The first value of `replica_offset`.
+    listed_offset: usize,
 }
 
 impl EntryOrder {
@@ -36,11 +38,13 @@ impl EntryOrder {
             nodes.sort_by_key(|(index, _)| candidates[index - first_index].is_remembered);
             nodes.into_iter().take(limit)
         });
+        let (nodes, replica_offset) = (nodes.collect(), generator.random::<u16>().into());
         Self {
-            nodes: nodes.collect(),
+            nodes,
             peer_count: list.peers.len(),
             position: 0,
-            replica_offset: generator.random::<u16>().into(),
+            replica_offset,
+            listed_offset: replica_offset,
             listed_choices: BTreeSet::new(),
         }
     }
@@ -69,8 +73,7 @@ impl EntryOrder {
         let entries = &self.nodes[self.peer_count..];
         (0..entries.iter().map(|(_, count)| *count).max().unwrap_or(0)).flat_map(move |turn| {
             let entries = entries.iter().filter(move |(_, count)| turn < *count);
-            entries
-                .map(move |&(peer, count)| Endpoint { peer, replica: (self.replica_offset + turn) % count })
+            entries.map(move |&(peer, count)| Endpoint { peer, replica: (self.listed_offset + turn) % count })
         })
     }
 
