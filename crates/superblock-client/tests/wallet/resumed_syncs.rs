@@ -13,7 +13,7 @@ use superblock_chain::MemoryChain;
 use superblock_client::{
     Carrier, Client, ClientOptions, Hash, PaymentStatus, Phase, Progress, SendStatus, SyncReport,
 };
-use superblock_wire::{Request, Response};
+use superblock_wire::{Request, Response, datagram::DatagramRequest};
 use tokio::time::sleep;
 
 use crate::{hostile_peers::split_network, payment::set_inclusion_reaction, support::*};
@@ -112,8 +112,13 @@ async fn datagram_that_is_queued_when_the_queries_reach_their_deadline_stands() 
     network.peers[1..].iter().for_each(|peer| set_inclusion_reaction(peer, || Reaction::Ignore));
     let client = network.open_client();
     let (report, ()) = tokio::join!(client.confirm(Hash::ZERO, Duration::from_secs(7)), async {
+        // If the slow peer is the first entry, the draw follows a hedge.
+        let is_claim_request = |request: &DatagramRequest| matches!(request, DatagramRequest::Claim { .. });
+        while !network.peers[0].datagrams.lock().unwrap().iter().any(is_claim_request) {
+            sleep(Duration::from_millis(1)).await;
+        }
         // A pause that is too short for a suspension passes the deadline.
-        sleep(reply_delay - Duration::from_millis(1)).await;
+        sleep(reply_delay - Duration::from_millis(2)).await;
         network.clock.suspend_for(2);
     });
     let result = report.unwrap().sync.result;

@@ -1,4 +1,4 @@
-//! What the status page says of listed peers and monitors. The tests need Chromium, like those of `browser`.
+//! What the status page says of listed peers and monitors. Most tests need Chromium, like those of `browser`.
 
 use superblock_node::server::ServerLimits;
 use superblock_wire::{NetworkFile, Roles};
@@ -71,4 +71,18 @@ async fn a_monitor_shows_every_mark_and_a_peer_notices_its_loss() {
         .wait_for_text(".banner", &format!("{dead_name} does not answer by UDP. Wallets that draw it refuse"))
         .await;
     assert_eq!(browser.read_text(".banner h2"), "Wallets refuse");
+}
+
+/// The relay probes one machine in 4 s, so it has last heard the other monitor before that was ready.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_first_view_of_a_monitors_page_shows_its_latest_probes() {
+    let nodes = start_network(3, 2);
+    wait_until(async || {
+        let body = nodes[4].get_http("/v1/peers").await.into_body();
+        serde_json::from_slice::<serde_json::Value>(&body).is_ok_and(|report| report["ready"] == true)
+    })
+    .await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let page = String::from_utf8(nodes[3].get_http("/").await.into_body()).unwrap();
+    assert!(!page.contains(&format!("The monitor {}", name_machine(&nodes[4]))), "{page}");
 }

@@ -177,7 +177,7 @@ impl Peer {
 
     /// Sends one datagram to `machine`. This completes only with a statement that verifies. If it `is_relayed`, one that
     /// repeats the last claim is not verified: each client does that, and the relay only has to avoid a misconfigured machine.
-    /// Other requests are a monitor's, and do not replace the relay's probes.
+    /// Other requests are a monitor's. They update its status page, and do not replace the relay's probes.
     pub(super) async fn request_statement(
         &self,
         server: &Server,
@@ -201,6 +201,9 @@ impl Peer {
         let signed = machine
             .request_statement(self.get_authenticator(server), self.get_subject(), nonce, verify_statement)
             .await;
+        if !is_relayed {
+            self.outcomes.lock().last_statement = Some((signed.clone(), server.node.load_snapshot().tip()));
+        }
         (machine, signed)
     }
 
