@@ -39,7 +39,7 @@ That state has no correct majority, and the rule would let a draw of only hostil
 
 ## Costs
 
-An attested sync takes 4 round trips and a relay's delay: hello, attestations, claims, data. Asking for the data together with the claims would save one, and belongs to the scheduler.
+At first, an attested sync took 4 round trips and a relay's delay: hello, attestations, claims, data. [The last section](#attestations-with-the-hello) has the way to 2.
 A returning phone without UDP also loses the update that came with its first claim.
 
 Entries are asked in steps of 1, 3 and 4, each after 300 ms. Asking them one by one, as first designed, would take up to 2.4 s for 8, above both latency targets.
@@ -63,3 +63,30 @@ Counting the 2 s from the start of the first answered request failed: a connect 
 
 One limit stays. An attestation names no block deeper than k, so a heavier winner is audited from genesis against a monitor on a deeper fork, which is rarely affordable.
 After a deep reorg, a sync therefore waits until a majority of the monitors has followed it.
+
+## Attestations with the hello
+
+The new scheduler asks for the data with the claims, which left 3 round trips. It also hedges a returning phone's hello only after 0.6 s, because faster hedges collapsed overloads.
+So with two dead peers of 24, 8% of the syncs took over 1 s, and `monitors-dead-peers` had a p99 of 1.11 s.
+
+| option | result |
+|---|---|
+| Remember the marks, and avoid those entries | Not built. A phone that returns after days does not know who has died since. |
+| Two hellos at once | Not built. The [scheduler](scheduler.md) lost capacity with a second entry. |
+| Request the claims together with the attestations | Not built. A marked staller's claim would arrive, and no mark removes a claim. |
+| One reply with the status and the attestations | Not built. It saves one more packet, but the relay's delay would enter the round-trip estimate, and a slow monitor would trigger hedges. |
+| **The hello carries the request, and a second datagram answers it** | Chosen. At 100 ms the median fell from 411 to 310 ms and that p99 to 0.95 s, with one packet less. The hello grows from 129 to 418 bytes, to pay for the reply. |
+
+A node relays for an unproved address only if it admits the hello at once and no other hello waits. A phone with a ticket asks with its cookie, as before.
+
+- The first version answered "unavailable" if the attestations exceeded one datagram. One compromised monitor with 104 marks could then have slowed every sync. The entry now omits the largest.
+- A flag byte in the hello reply changed the population model's overload from 84% to 39% verified, although that model has no monitors. It is chaotic: before the change, seeds 1 to 4 gave 84, 30, 96 and 31%.
+  The flag is now in the type byte, which restores the first seed's run and improves nothing.
+- With earlier claims, a block that reached the monitors 450 ms before the peers missed the first refresh and widened the draw. The first two refreshes are now 250 ms apart.
+
+| other case | before | change | after |
+|---|---|---|---|
+| A proxy with a round trip of 1.5 s, whose relays fail | 20 s; 18.5 to 23.5 s with the new hello | The direct connects waited for tokens, or for a second entry. On an idle network they now start together. Starting them with the relay request would give 11.6 s, for 11 connections in every sync. | 11.6 to 13.5 s |
+| The phone has stored the heavier tip of a partition's marked minority | `below_stored_work` | The exclusions end before that refusal. Ending them sooner would draw stallers whenever the drawn peers lag by a block. | verified |
+| The list has changed, and the monitors are gone or the wallet uses a proxy | one refusal | Any unattested sync with a publisher takes the version from a hello. | none |
+| Every drawn peer stalls on its own tip | refused after 45 s | It refuses once all have timed out, unless the network is loaded. One shared tip still takes 45 s: its rounds get no full attempt, and it looks like an outage. | under 20 s |

@@ -111,6 +111,19 @@ impl RelayedAttestations {
         compute_batch_root(&self.path, nonce)
     }
 
+    /// Returns the encoding, without the largest attestations if it exceeds `byte_limit`. So one monitor's many marks cannot
+    /// displace the others.
+    pub fn encode_within(mut self, byte_limit: usize) -> Vec<u8> {
+        let count_marks = |marks: &Marks| marks.faulty.len() + marks.down.len();
+        self.attestations.sort_by_key(|(_, signed)| count_marks(&signed.attestation.marks));
+        loop {
+            let bytes = encode(&self);
+            if bytes.len() <= byte_limit || self.attestations.pop().is_none() {
+                return bytes;
+            }
+        }
+    }
+
     /// Returns at most [`MAXIMUM_MONITOR_COUNT`] attestations, each with its monitor's position in the request.
     pub fn list_attestations(&self) -> impl Iterator<Item = (usize, &SignedAttestation)> {
         let attestations = self.attestations.iter().take(MAXIMUM_MONITOR_COUNT);

@@ -179,8 +179,8 @@ pub enum DatagramRequest {
         nonce: Nonce,
         /// A node whose wait would be longer sends no reply.
         wait_limit_ms: Option<u32>,
-        /// If the reply [says so](EntryStatus::is_attesting), one more datagram follows it, as for [`Self::Attest`]. A body
-        /// of over [`CHUNK_LENGTH`] bytes is unavailable.
+        /// If the reply [says so](EntryStatus::is_attesting), one more datagram follows it, as for [`Self::Attest`]. It omits
+        /// the largest attestations if all exceed [`CHUNK_LENGTH`].
         attest: Option<RelayRequest>,
     },
     /// Like [`Self::Relay`], answered with an encoded [`RelayedAttestations`](crate::RelayedAttestations).

@@ -154,7 +154,10 @@ impl DatagramResponder {
                         if let Some(request) = attest {
                             send_reply(
                                 index,
-                                build_single_reply(tag, &encode(&source.relay_attestations(request))),
+                                build_single_reply(
+                                    tag,
+                                    &source.relay_attestations(request).encode_within(CHUNK_LENGTH as usize),
+                                ),
                             );
                         }
                     }

@@ -187,11 +187,25 @@ fn a_hello_pays_for_one_datagram_of_attestations() {
         matches!(replies[..], [DatagramReply::Hello { status, .. }, DatagramReply::Data { .. }] if status.is_attesting)
     );
     let replies = send_datagram(&MonitorSource::default(), &create_hello(MAXIMUM_MONITOR_COUNT));
-    assert!(matches!(replies[..], [DatagramReply::Hello { .. }, DatagramReply::Unavailable { .. }]));
+    let [DatagramReply::Hello { .. }, DatagramReply::Data { chunk, .. }] = &replies[..] else {
+        panic!("{replies:?}")
+    };
+    assert_eq!(decode::<RelayedAttestations>(&chunk.bytes).unwrap().list_attestations().count(), 1);
     let datagram = create_hello(3).encode();
     assert!(AMPLIFICATION_LIMIT * datagram.len() >= replies[0].encode().len() + MAXIMUM_DATAGRAM_SIZE);
     assert_eq!(DatagramRequest::decode(&datagram[..datagram.len() - 1]), None);
     assert_eq!(DatagramRequest::decode(&create_hello(MAXIMUM_MONITOR_COUNT + 1).encode()), None);
+}
+
+#[test]
+fn an_attestation_with_the_most_marks_displaces_no_other() {
+    let batch = RelayBatch::new(&[[1; 16]]);
+    let signed = [MAXIMUM_MARK_COUNT, 9, 9]
+        .map(|count| sign_attestation(create_attestation(&*PROVER, count, 0), batch.root()));
+    let bytes =
+        batch.build_attestation_reply(0, signed.iter().enumerate()).encode_within(CHUNK_LENGTH as usize);
+    let reply = decode::<RelayedAttestations>(&bytes).unwrap();
+    assert_eq!(Vec::from_iter(reply.list_attestations().map(|(position, _)| position)), [1, 2]);
 }
 
 #[test]

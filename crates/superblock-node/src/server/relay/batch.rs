@@ -5,7 +5,7 @@ use std::{net::IpAddr, sync::Arc};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_wire::{
     RelayedAttestations, Response, TipSource,
-    datagram::{SignedClaim, Subject},
+    datagram::{CHUNK_LENGTH, SignedClaim, Subject},
     encode,
     relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayedClaims, shorten_key},
 };
@@ -51,10 +51,13 @@ impl Answer {
         self.tree.build_attestation_reply(self.leaf_index, attestations)
     }
 
-    /// Returns the body of the reply to a datagram.
-    pub(super) fn encode_body(&self) -> Vec<u8> {
+    /// Returns the body of the reply to a datagram. A hello pays for only one chunk.
+    pub(super) fn encode_body(&self, is_for_hello: bool) -> Vec<u8> {
         match self.subject {
             Subject::Claim => encode(&self.build_claims()),
+            Subject::Attestation if is_for_hello => {
+                self.build_attestations().encode_within(CHUNK_LENGTH as usize)
+            }
             Subject::Attestation => encode(&self.build_attestations()),
         }
     }

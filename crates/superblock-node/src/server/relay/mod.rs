@@ -157,7 +157,7 @@ impl Recipient {
     fn deliver_answer(self, scheduler: &Scheduler, source: IpAddr, answer: Answer) {
         match self {
             Self::Datagram(tag, path) => {
-                let build_body = Box::new(move || answer.encode_body());
+                let build_body = Box::new(move || answer.encode_body(path.is_unverified));
                 scheduler.queue_reply(source, DeferredReply { tag, path, build_body });
             }
             Self::Connection(sender) => drop(sender.send(answer)),
