@@ -65,3 +65,36 @@ Hostile entries say that they are idle, so their phones ask 8 overloaded peers d
 - A dead first entry costs 0.6 s. Seven silent peers of eight cost 5.7 s instead of 4.6 s, because relays precede the full attempt.
 - The first sync on a network that newly blocks UDP takes about 5 s.
 - With a proxy and monitors, the median rises from 11.6 to 20 s, because the hello, the attestations, the relay and the connects follow each other.
+
+## Leaving a livelock
+
+Overloads still collapsed. We counted the tunnel's packets by kind and second, in `scripts/measure-overload --quick`. Each figure is one run on a busy machine, without link-time optimization.
+The tunnel carries 6,900 packets/s alone. From about 6,000 on, the nodes get too little of the core to answer everyone, and soon none.
+
+| case | what filled the tunnel |
+|---|---|
+| 5 times | In the second second, 1,200 first hellos, their replies, and 2 further hellos for each long ticket. Then hedges. From 4.2 s, 1,100 SYNs a second with about 5 packets each, until the last deadline. |
+| faults at 0.7 times | Not the hellos. Syncs that wait for dead or paused peers send 3,700 claim requests and 1,900 SYNs a second. Those reach the nodes once the peers return, and the windows then restart for ever. |
+
+### The hellos
+
+| change, at 5 times | verified |
+|---|---|
+| none | 3.3% |
+| sparser hedges, a connect 0.6 s after its datagram, tokens at doubling intervals | 2.6% |
+| those, with one connect for a returning phone, two for a new one, and none after an answer | 11%; 9% if a silent connection is reset after 0.95 s |
+| the second row, with one hello in each hedge of a new phone | collapsed as fast |
+| the same, with one further hello instead of two | 90.5%, and no collapse |
+| the second row, with load reports | 70%, and no collapse; 93% of the refusals within 2 s |
+
+We expected the backoff to decide, and it did not. Once the tunnel had filled, no schedule that we tried brought it back within the timeout: it stayed at the edge, with tickets that the nodes then lost.
+**The packets of a waiting phone decide.** With two further hellos they are 4, and 8 for a refusal, so 1,200 phones a second take 4,800 packets before any sync.
+
+One further hello is too few, because two random entries of 24 are both hostile in 7.6% of the calls if 7 are. No reply of theirs can replace the third, unless another machine has signed it.
+So a hello names the next three machines as *witnesses*, and a ticket comes with their signed waits. A waiting or refused phone costs 2 packets. The phone chooses the witnesses, and asks any whose report
+is missing, stale or short, so the chance that all are hostile is unchanged. The reports travel in the relays' requests, which adds no packet.
+
+They cost a wallet two or three signature checks. They need a clock within 15 s, and a hostile entry can replay them for that long, and can make a wait three times as long as its witnesses'.
+Without relays, among listed entries, and for sends, a phone sends the further hellos as before.
+
+Tokens at doubling intervals for every call made 8 tests of withholding peers and filtering links refuse. They now apply only until a call is served, because the gate bounds the number of the others.

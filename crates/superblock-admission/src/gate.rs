@@ -49,6 +49,8 @@ const SAMPLE_WAIT: Duration = Duration::from_millis(1);
 const BOOKED_SHARE: f64 = 0.9;
 /// The expected remaining duration of a burst of hellos.
 const BURST_SECONDS: f64 = 10.0;
+/// The time for which a hello counts as recent.
+const HELLO_WAIT_SECONDS: f64 = 0.3;
 /// About the time from a hello's reply to the first request.
 const ROUND_TRIP_SECONDS: f64 = 0.3;
 
@@ -88,6 +90,8 @@ pub struct GateStatus {
     pub session_rate: Option<f64>,
     /// The time until the last ticket is due.
     pub wait: Duration,
+    /// The shortest wait in the queue of a recent hello. Sources that hoard tickets cannot lengthen it.
+    pub hello_wait: Duration,
     /// The first hellos of calls, per second.
     pub hello_rate: f64,
     /// The smoothed delay of the node.
@@ -112,6 +116,8 @@ pub struct Gate {
     deferred_hello_count: u16,
     /// The packets of the sessions that hellos have been promised in the last round trip.
     promised_packet_count: f64,
+    /// [`GateStatus::hello_wait`], and the time of that hello.
+    hello_wait: (f64, f64),
     /// The mean packets of a data request and of a query, with their replies.
     data_packets: f64,
     query_packets: f64,
@@ -168,6 +174,7 @@ impl Gate {
             serial: 0,
             deferred_hello_count: 0,
             promised_packet_count: 0.0,
+            hello_wait: (0.0, 0.0),
             data_packets: SESSION_PACKETS - RELAY_PACKETS,
             query_packets: SESSION_PACKETS,
             busy: BusyDetector::new(),
@@ -228,6 +235,9 @@ impl Gate {
         if let Some(capacity) = self.refill_bucket(seconds) {
             let usage = self.sources.get_usage(source, seconds);
             let wait = self.calendar.get_wait(Queue::select(usage, capacity), seconds);
+            if wait <= self.hello_wait.0 || seconds >= self.hello_wait.1 + HELLO_WAIT_SECONDS {
+                self.hello_wait = (wait, seconds);
+            }
             // A wallet with a ticket of another node gains nothing from a spare token that a new arrival would take.
             if wait_limit_ms.is_some_and(|limit| 1000.0 * wait > f64::from(limit)) {
                 return None;
@@ -530,6 +540,11 @@ impl Gate {
         GateStatus {
             session_rate: gated_rate.map(|rate| rate / self.get_session_packets()),
             wait: Duration::from_secs_f64(self.calendar.get_longest_wait(now)),
+            hello_wait: Duration::from_secs_f64(
+                (self.hello_wait.0 - (now - self.hello_wait.1))
+                    .min(self.calendar.get_longest_wait(now))
+                    .max(0.0),
+            ),
             hello_rate: self.busy.get_hello_rate(),
             delay: Duration::from_secs_f64(self.controller.get_delay()),
             is_busy: self.is_busy(Duration::from_secs_f64(now)),

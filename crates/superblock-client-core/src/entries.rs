@@ -1,12 +1,17 @@
 //! The search for an *entry*: a machine that has admitted the call. An entry is trusted for nothing.
 //!
 //! One hello goes to a random machine, and further ones only after silence. A long wait is the word of one machine, so up
-//! to two more are asked for a shorter one during it. A call refuses only if several machines have said so.
+//! to two more are asked for a shorter one during it. A call refuses only if several machines have said so. The entry saves
+//! those hellos if it passes on the signed load reports of these machines, its *witnesses*.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
+use superblock_wire::{
+    SigningKey,
+    datagram::{WITNESS_COUNT, encode_witnesses},
+};
 
 use crate::{
     entry_order::EntryOrder,
@@ -17,13 +22,13 @@ use crate::{
 
 /// The most hellos in one hedge of a new phone.
 const FAST_SEARCH_COUNT: usize = 4;
-/// The further hellos after a long wait. With 7 hostile entries of 24, all three are hostile in 1.7% of the calls. At five
-/// times the capacity, one hello per call fills most of a link.
-const SECOND_HELLO_COUNT: usize = 2;
+/// The waits above which a second and a third machine are asked. With 7 hostile entries of 24, all three are hostile in 1.7% of the calls.
+const SECOND_HELLO_WAITS: [Duration; 2] = [SHORT_WAIT, Duration::from_millis(1500)];
 /// The tickets that show an overload. All four are from hostile entries in 0.3% of the calls.
 const REFUSAL_TICKET_COUNT: usize = 4;
-/// Silence may be an overload. The time for an answer grows by this much with the first hedge, and then doubles.
-const FIRST_BACKOFF: Duration = Duration::from_millis(300);
+/// Silence may be an overload. By the number of unanswered hedges, the time that a hello gets beyond a retransmission timeout.
+/// It then doubles, up to a third of the call's timeout.
+const BACKOFF_MILLISECONDS: [u64; 5] = [0, 300, 900, 1500, 4500];
 /// A machine that has given this many waits is given up for any other that has answered.
 const WAIT_LIMIT: u32 = 4;
 /// The part of its timeout that a call needs after its admission, or a quarter if that is less.
@@ -57,14 +62,27 @@ pub(crate) struct EntrySearch {
     /// The further hellos for the present tickets, and the due time of the earliest of those.
     second_hello_count: usize,
     due_time: Duration,
-    /// The hedges since the last answer to a hello, and the answers before them.
-    hedge_count: u32,
-    status_count: usize,
+    /// The hedges less the machines that have answered a hello, and the number of those.
+    hedge_count: usize,
+    greeting_count: usize,
+    /// The witnesses that have confirmed a wait beyond the deadline.
+    witness_count: usize,
+    /// Those of the peers.
+    signing_keys: Vec<Option<SigningKey>>,
+    /// The Unix time at the driver's time zero. Without it, no load report counts.
+    start_unix_time: Option<u64>,
+    /// The factor for the backoff of the last hedge, unless that is one of the first.
+    jitter: f64,
     rejected_machines: BTreeSet<Endpoint>,
 }
 
 impl EntrySearch {
-    pub(crate) fn new(list: &CandidateList, uses_datagrams: bool, generator: &mut impl Rng) -> Self {
+    pub(crate) fn new(
+        list: &CandidateList,
+        uses_datagrams: bool,
+        start_unix_time: Option<u64>,
+        generator: &mut impl Rng,
+    ) -> Self {
         Self {
             order: EntryOrder::new(list, generator),
             uses_datagrams,
@@ -72,7 +90,11 @@ impl EntrySearch {
             second_hello_count: 0,
             due_time: Duration::ZERO,
             hedge_count: 0,
-            status_count: 0,
+            greeting_count: 0,
+            witness_count: 0,
+            signing_keys: list.peers.iter().map(|peer| peer.signing_key).collect(),
+            start_unix_time,
+            jitter: 1.0,
             rejected_machines: BTreeSet::new(),
         }
     }
@@ -143,39 +165,58 @@ impl EntrySearch {
         let timeouts = protocol.timeouts_mut();
         self.hello_ids.retain(|id| table.entries().contains_key(id));
         self.reject_deferring_entry(table);
+        let greeting_count = table.machines().values().filter(|machine| machine.greeting.is_some()).count();
+        let new_count = greeting_count - std::mem::replace(&mut self.greeting_count, greeting_count);
+        self.hedge_count = self.hedge_count.saturating_sub(new_count);
         let entry = self.list_entries(table, timeouts).next();
         if let Some(endpoint) = entry {
+            // A machine without a queue shows that the silence was no overload.
+            if table.get_machine(endpoint).wait_count == 0 {
+                self.hedge_count = self.hedge_count.min(1);
+            }
             self.cancel_hellos(requester);
             return Admission::Admitted(endpoint);
         }
         let Some((due_time, queued_at)) = self.find_ticket(table, timeouts) else {
-            let is_pending = self.send_hellos(requester, scheduler, None) || !self.hello_ids.is_empty();
+            let is_pending =
+                self.send_hellos(requester, scheduler, deadline, None) || !self.hello_ids.is_empty();
             return if is_pending { Admission::Pending } else { Admission::Exhausted };
         };
         let now = timeouts.clock().elapsed();
         scheduler.wake_at(timeouts.clock().now() + (due_time - now));
-        let has_several_tickets = |count| {
-            table.machines().values().filter(|machine| machine.get_due_time(now).is_some()).count() > count
-        };
-        let (has_two_tickets, has_all_tickets) =
-            (has_several_tickets(1), has_several_tickets(REFUSAL_TICKET_COUNT - 1));
+        let ticket_count =
+            table.machines().values().filter(|machine| machine.get_due_time(now).is_some()).count();
         if std::mem::replace(&mut self.due_time, due_time) <= now {
-            self.second_hello_count = self.second_hello_count.min(SECOND_HELLO_COUNT - 1);
+            self.second_hello_count = self.second_hello_count.min(SECOND_HELLO_WAITS.len() - 1);
             self.cancel_hellos(requester);
         }
         let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
+        // A report lags behind a growing queue.
+        let minimum_wait = (due_time - now).saturating_sub(2 * SHORT_WAIT) / 3;
         if due_time > latest_time {
+            let minimum_wait = minimum_wait.max(latest_time.saturating_sub(now) / 4 * 3);
+            while self.skip_witness(requester.split_mut().0, now, minimum_wait) {
+                self.witness_count += 1;
+            }
             // Silence is no evidence of an overload, so these hellos have no limit and are hedged.
+            let count = ticket_count + self.witness_count;
             let is_confirmed =
-                has_all_tickets || (has_two_tickets && self.hello_ids.len() >= REFUSAL_TICKET_COUNT);
-            if !is_confirmed && self.send_hellos(requester, scheduler, None) {
+                count >= REFUSAL_TICKET_COUNT || (count >= 2 && self.hello_ids.len() >= REFUSAL_TICKET_COUNT);
+            if !is_confirmed && self.send_hellos(requester, scheduler, deadline, None) {
                 return Admission::Pending;
             }
         } else {
-            // A machine can split a long wait into short ones.
-            if self.second_hello_count < SECOND_HELLO_COUNT
-                && due_time - queued_at > SHORT_WAIT * (1 + self.second_hello_count as u32)
-                && self.send_hellos(requester, scheduler, Some((due_time - now) / 2))
+            self.witness_count = 0;
+            // A machine can split a long wait into short ones. A silent one counts as asked, which keeps losses from adding hellos.
+            let asked_count = SECOND_HELLO_WAITS.iter().filter(|wait| due_time - queued_at > **wait).count();
+            let limit = asked_count.min(SECOND_HELLO_WAITS.len().saturating_sub(self.hedge_count));
+            while self.second_hello_count < limit
+                && self.skip_witness(requester.split_mut().0, now, minimum_wait)
+            {
+                self.second_hello_count += 1;
+            }
+            if self.second_hello_count < limit
+                && self.send_hellos(requester, scheduler, deadline, Some((due_time - now) / 2))
             {
                 return Admission::Pending;
             }
@@ -196,6 +237,23 @@ impl EntrySearch {
         }
     }
 
+    /// Leaves out the next machine of the order if its load report has at least `minimum_wait`. Returns whether it has.
+    fn skip_witness(&mut self, table: &mut RequestTable, now: Duration, minimum_wait: Duration) -> bool {
+        let Some(&witness) = self.list_unasked_machines(table, 1).first() else { return false };
+        let wait = table.take_load_report(witness.peer).and_then(|report| {
+            report
+                .verify(self.signing_keys.get(witness.peer)?.as_ref()?, self.start_unix_time? + now.as_secs())
+        });
+        wait.filter(|wait| *wait >= minimum_wait).inspect(|_| self.order.record_choice(witness)).is_some()
+    }
+
+    fn list_unasked_machines(&self, table: &RequestTable, count: usize) -> Vec<Endpoint> {
+        self.list_candidates(count, |endpoint| {
+            table.get_machine(endpoint).greeting.is_none()
+                && self.hello_ids.iter().all(|id| table.entries()[id].endpoint != endpoint)
+        })
+    }
+
     fn reject_deferring_entry(&mut self, table: &RequestTable) {
         let machines = table.machines().iter();
         let (deferring, others): (Vec<_>, Vec<_>) = machines
@@ -211,21 +269,23 @@ impl EntrySearch {
         &mut self,
         requester: &mut R,
         scheduler: &mut Scheduler,
+        deadline: Duration,
         wait_limit: Option<Duration>,
     ) -> bool {
         let (table, ids, profile) = (&*requester.split_mut().0, self.hello_ids.clone(), scheduler.profile());
-        if std::mem::replace(&mut self.status_count, table.status_count()) < table.status_count() {
-            self.hedge_count = self.hedge_count.min(1);
-        }
         // A new phone's list may be years old, and one live peer can replace it.
         let is_new = !profile.has_used_datagrams && !profile.defers_datagrams && table.status_count() == 0;
-        let compute_backoff = |hedge_count: u32| FIRST_BACKOFF * ((1 << hedge_count.min(5)) - 1);
+        let compute_backoff = |hedge_count: usize| {
+            let index = hedge_count.min(BACKOFF_MILLISECONDS.len() - 1);
+            let backoff = Duration::from_millis(BACKOFF_MILLISECONDS[index] << (hedge_count - index).min(16));
+            backoff.min(deadline / 3).mul_f64(if hedge_count > 2 { self.jitter } else { 1.0 })
+        };
         let (count, service_time) = match (wait_limit, is_new) {
             (Some(_), _) => (1, Duration::ZERO),
             (None, true) => {
                 ((ids.len() + 1).min(FAST_SEARCH_COUNT), compute_backoff(self.hedge_count.saturating_sub(1)))
             }
-            (None, false) => (1 + usize::from(ids.len() == 2), compute_backoff(self.hedge_count)),
+            (None, false) => (1, compute_backoff(self.hedge_count)),
         };
         let count = if self.uses_datagrams && !scheduler.profile().defers_datagrams && !table.is_udp_blocked()
         {
@@ -233,10 +293,7 @@ impl EntrySearch {
         } else {
             1
         };
-        let candidates = self.list_candidates(count, |endpoint| {
-            table.get_machine(endpoint).greeting.is_none()
-                && ids.iter().all(|id| table.entries()[id].endpoint != endpoint)
-        });
+        let candidates = self.list_unasked_machines(table, count);
         if candidates.is_empty() && (wait_limit.is_some() || ids.is_empty()) {
             return false;
         }
@@ -251,7 +308,9 @@ impl EntrySearch {
             self.order.record_choice(endpoint);
             self.second_hello_count += usize::from(wait_limit.is_some());
             let (table, protocol) = requester.split_mut();
-            let hello = PlainRequest::Hello { wait_limit };
+            let witnesses = self.list_unasked_machines(table, WITNESS_COUNT).into_iter();
+            let witnesses = encode_witnesses(witnesses.map(|witness| table.get_witness_id(witness.peer)));
+            let hello = PlainRequest::Hello { wait_limit, witnesses };
             *self.hello_ids.push_mut(table.insert_plain(
                 protocol.timeouts_mut(),
                 endpoint,
@@ -262,7 +321,9 @@ impl EntrySearch {
         // The first machine of a hedge can get a connect. The next connect then goes to the other address family.
         if let Some(id) = self.hello_ids.get(ids.len()).filter(|_| wait_limit.is_none()) {
             self.hedge_count += 1;
-            let has_connection = requester.split_mut().0.entries()[id].has_connection();
+            self.jitter = if self.hedge_count > 2 { scheduler.draw_jitter() } else { 1.0 };
+            let has_connection =
+                requester.split_mut().0.entries()[id].has_connection() || scheduler.plans_connect(*id);
             self.order.skip_replicas((candidates.len() + usize::from(has_connection)) % 2);
         }
         !candidates.is_empty()

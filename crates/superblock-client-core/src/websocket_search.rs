@@ -180,7 +180,7 @@ impl WebSocketSearch {
         scheduler.wake_at(self.sent_at + HELLO_INTERVAL);
         for endpoint in endpoints {
             let (table, protocol) = requester.split_mut();
-            let hello = PlainRequest::Hello { wait_limit: None };
+            let hello = PlainRequest::Hello { wait_limit: None, witnesses: Default::default() };
             let id =
                 *self.hello_ids.push_mut(table.insert_plain(protocol.timeouts_mut(), endpoint, hello, false));
             scheduler.serve_requests(requester, Need::new(&[id], Priority::Once));

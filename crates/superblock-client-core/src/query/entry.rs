@@ -35,7 +35,8 @@ impl EntryStep {
         let mut peers = setup.candidates.clone();
         peers.drain(setup.websocket_entries.clone());
         let (list, uses_datagrams) = (CandidateList::from(peers), setup.transport == Transport::Datagrams);
-        let mut search = EntrySearch::new(websockets.select_direct_list(&list), uses_datagrams, generator);
+        let mut search =
+            EntrySearch::new(websockets.select_direct_list(&list), uses_datagrams, None, generator);
         search.order.prefer_nodes(&order);
         Self { search, websockets, order, has_presented_ticket: false }
     }

@@ -221,7 +221,7 @@ impl Exchanges {
     /// Sends one hello to `endpoint`. It counts as a pending peer until it is late.
     pub(super) fn send_hello(&mut self, endpoint: Endpoint, uses_datagrams: bool) {
         let (RoundRequests { table, protocol }, hello) =
-            (&mut self.requests, PlainRequest::Hello { wait_limit: None });
+            (&mut self.requests, PlainRequest::Hello { wait_limit: None, witnesses: Default::default() });
         self.hello_ids.push(table.insert_plain(&mut protocol.timeouts, endpoint, hello, uses_datagrams));
     }
 

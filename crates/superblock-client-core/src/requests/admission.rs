@@ -9,7 +9,7 @@ use std::{
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     EntryStatus, MARKED_DETAILS_REQUEST, PublicKey, Request, StreamHello, Ticket,
-    datagram::{Cookie, MAXIMUM_WAIT},
+    datagram::{Cookie, LoadReport, MAXIMUM_WAIT, WitnessId, get_witness_id},
     decode, encode,
     message::{MAXIMUM_BATCH_LENGTH, MAXIMUM_REQUEST_BYTES, ShortHash},
 };
@@ -158,6 +158,16 @@ impl RequestTable {
             let shared = TimedCookie { due_time, expiry_time, ..own };
             self.budget.tickets.lock_cookies().insert((*key, endpoint.replica), shared);
         }
+    }
+
+    pub(crate) fn get_witness_id(&self, peer: usize) -> WitnessId {
+        get_witness_id(&self.keys[peer].0)
+    }
+
+    /// Removes the load reports that name `peer`, and returns the last.
+    pub(crate) fn take_load_report(&mut self, peer: usize) -> Option<LoadReport> {
+        let id = self.get_witness_id(peer);
+        self.load_reports.extract_if(.., |report| report.witness == id).last()
     }
 
     /// Forgets the tickets that the client has not needed.

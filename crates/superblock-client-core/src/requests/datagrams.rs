@@ -6,8 +6,8 @@ use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     datagram::{
-        ByteRange, CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, Nonce, RequestFlags, Tag,
-        has_overload_mark,
+        ByteRange, CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, RequestFlags, Tag,
+        has_overload_mark, read_load_reports,
     },
     message::shorten_hash,
     relay::RelayRequest,
@@ -104,18 +104,20 @@ impl RequestTable {
             });
         };
         let Some((tip, cookie)) = entry.tip.zip(cookie) else {
-            let wait_limit =
-                if let Some(PlainRequest::Hello { wait_limit }) = entry.plain { wait_limit } else { None };
+            let (wait_limit, witnesses) = match entry.plain {
+                Some(PlainRequest::Hello { wait_limit, witnesses }) => (wait_limit, witnesses),
+                _ => Default::default(),
+            };
             let wait_limit_ms = wait_limit.map(|limit| limit.as_millis().try_into().unwrap_or(u32::MAX));
             return match entry.nonce {
                 Some(nonce) => {
                     send_datagram(Subject::Claim, &|tag| DatagramRequest::Claim { tag, nonce, stripe: None })
                 }
-                // Release 0.4.0 answers with a claim. For a constant nonce that is no claim of this sync.
+                // Release 0.4.0 answers with a claim. For a predictable nonce that is no claim of this sync.
                 None => send_datagram(Subject::Hello(entry.flight_at, attachment.clone()), &|tag| {
                     DatagramRequest::Hello {
                         tag,
-                        nonce: Nonce::default(),
+                        nonce: witnesses,
                         wait_limit_ms,
                         attest: attachment.clone(),
                     }
@@ -167,6 +169,8 @@ impl RequestTable {
             .is_none()
         {
             protocol.timeouts_mut().clock_mut().mark_read_unrequested();
+        } else {
+            self.load_reports.extend(read_load_reports(datagram));
         }
     }
 
@@ -253,6 +257,7 @@ impl RequestTable {
         let is_cookie = self.entries.get(&sent.id).is_some_and(Entry::is_data_request)
             && !matches!(sent.subject, Subject::Part(_));
         self.answer_count += u32::from(!sent.has_reply && !is_cookie);
+        self.is_served |= !matches!(sent.subject, Subject::Hello(..));
         self.round_trip_count = self.round_trip_count.max(sent.round_trip_count);
         Some(())
     }

@@ -31,7 +31,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{Candidate, ConnectionFailure, Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     Complaint, PublicKey, Request,
-    datagram::{Nonce, SignedClaim},
+    datagram::{LoadReport, Nonce, SignedClaim},
     message::ShortHash,
     relay::RelayRequest,
 };
@@ -210,6 +210,10 @@ pub(crate) struct RequestTable {
     has_timed_request: bool,
     /// The datagrams and the attempts that have had a valid reply, other than a ticket.
     answer_count: u32,
+    /// Whether one of those was no hello.
+    is_served: bool,
+    /// The unverified reports that hello replies have brought.
+    load_reports: Vec<LoadReport>,
     /// Whether a request that can travel by datagram has been answered over Noise.
     has_fallback_answer: bool,
     idle_connections: Vec<ConnectionId>,
@@ -252,6 +256,8 @@ impl RequestTable {
             accepted_attachments: Vec::new(),
             has_timed_request: false,
             answer_count: 0,
+            is_served: false,
+            load_reports: Vec::new(),
             has_fallback_answer: false,
             idle_connections: Vec::new(),
             wasted_read_counts: BTreeMap::new(),
@@ -326,6 +332,10 @@ impl RequestTable {
 
     pub(crate) fn answer_count(&self) -> u32 {
         self.answer_count
+    }
+
+    pub(crate) fn is_served(&self) -> bool {
+        self.is_served
     }
 
     pub(crate) fn budget(&self) -> &TrafficBudget {

@@ -20,7 +20,8 @@ pub(super) const PLAIN_READ_LIMIT: usize = MAXIMUM_RELAYED_ATTESTATIONS_BYTES;
 #[derive(Clone, Debug)]
 pub(crate) enum PlainRequest {
     /// Its reply updates the [`Machine`](super::Machine). With a `wait_limit`, a node that has a longer queue ignores its datagram.
-    Hello { wait_limit: Option<Duration> },
+    /// `witnesses` are encoded as a nonce.
+    Hello { wait_limit: Option<Duration>, witnesses: Nonce },
     /// `message` travels over Noise, and `part` with its tip by datagram.
     Data { message: Option<Request>, part: Option<(ShortHash, Part)> },
 }
@@ -49,7 +50,7 @@ impl Entry {
     /// Returns the request for attestations that its next transmission carries. A hello with a wait limit is sent during an
     /// overload, and is rarely admitted at once.
     pub(super) fn create_attachment(&self, protocol: &mut impl Protocol) -> Option<RelayRequest> {
-        matches!(self.plain, Some(PlainRequest::Hello { wait_limit: None }))
+        matches!(self.plain, Some(PlainRequest::Hello { wait_limit: None, .. }))
             .then(|| protocol.create_hello_attachment())?
     }
 }

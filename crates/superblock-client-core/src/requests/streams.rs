@@ -207,6 +207,7 @@ impl RequestTable {
         let (is_hello, is_plain) = (entry.is_hello(), entry.plain.is_some());
         let is_fallback = entry.uses_datagrams || entry.has_send_error;
         self.has_fallback_answer |= is_fallback;
+        self.is_served |= !is_hello;
         self.machines.entry(endpoint).or_default().answered_at = Some(timeouts.clock().now());
         match awaits_hello.then(|| decode(message).ok()).flatten() {
             Some(Response::Wait(status)) => {

@@ -7,31 +7,67 @@ use std::{
 
 /// The most tokens. A call starts with these.
 pub(super) const CAPACITY: u32 = 8;
-/// A call that gets no answer gains one token in this time. It bounds what millions of such calls add to an overload.
-pub(super) const TOKEN_INTERVAL: Duration = Duration::from_secs(3);
+/// Time adds a token after this interval.
+const FIRST_INTERVAL: Duration = Duration::from_secs(3);
 
-/// The reading of the client's clock at which the bucket is full. Its clones share it.
+#[derive(Clone, Copy, Debug, Default)]
+struct Level {
+    /// It can exceed [`CAPACITY`], so that cheap transmissions cannot starve a costly one.
+    missing_count: u32,
+    /// The tokens that time has added since the last answer.
+    refill_count: u32,
+    /// The time from which the next of those is counted.
+    refilled_at: Duration,
+    /// Whether only hellos have been answered. No gate bounds the number of such calls, so any constant rate would let them
+    /// sustain an overload. Their interval doubles with each token.
+    backs_off: bool,
+}
+
+impl Level {
+    fn get_refill_time(&self) -> Duration {
+        self.refilled_at + FIRST_INTERVAL * (1 << (self.refill_count * u32::from(self.backs_off)).min(16))
+    }
+
+    fn add_next_token(&mut self) {
+        self.refilled_at = self.get_refill_time();
+        (self.missing_count, self.refill_count) = (self.missing_count - 1, self.refill_count + 1);
+    }
+}
+
+/// Its clones share the tokens. Its times are readings of the client's clock.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Bucket(Arc<Mutex<Duration>>);
+pub(crate) struct Bucket(Arc<Mutex<Level>>);
 
 impl Bucket {
-    fn lock_full_time(&self) -> MutexGuard<'_, Duration> {
-        self.0.lock().expect("no holder of the lock can panic")
+    fn lock_level(&self, now: Duration) -> MutexGuard<'_, Level> {
+        let mut level = self.0.lock().expect("no holder of the lock can panic");
+        while level.missing_count > 0 && level.get_refill_time() <= now {
+            level.add_next_token();
+        }
+        if level.missing_count == 0 {
+            (level.refilled_at, level.refill_count) = (now, 0);
+        }
+        level
     }
 
-    /// Returns the time from `now` until it has `count` tokens.
+    /// Returns the time from `now` until it has `count` tokens, unless the call is answered.
     pub(super) fn compute_wait(&self, now: Duration, count: u32) -> Duration {
-        self.lock_full_time().saturating_sub(now + TOKEN_INTERVAL * (CAPACITY - count))
+        let mut level = *self.lock_level(now);
+        while level.missing_count > CAPACITY - count {
+            level.add_next_token();
+        }
+        level.refilled_at.saturating_sub(now)
     }
 
-    /// The level can become negative, so that cheap transmissions cannot starve a costly one.
     pub(super) fn remove_tokens(&self, now: Duration, count: u32) {
-        let mut full_time = self.lock_full_time();
-        *full_time = now.max(*full_time) + TOKEN_INTERVAL * count;
+        self.lock_level(now).missing_count += count;
     }
 
-    pub(super) fn add_tokens(&self, count: u32) {
-        let mut full_time = self.lock_full_time();
-        *full_time = full_time.saturating_sub(TOKEN_INTERVAL * count);
+    /// Adds the tokens for an answer.
+    pub(super) fn add_tokens(&self, now: Duration, count: u32, is_served: bool) {
+        let mut level = self.lock_level(now);
+        level.backs_off = !is_served;
+        (level.missing_count, level.refill_count) = (level.missing_count.saturating_sub(count), 0);
+        level.refilled_at = level.refilled_at.max(now.saturating_sub(FIRST_INTERVAL));
     }
 }

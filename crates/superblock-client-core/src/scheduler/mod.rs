@@ -37,10 +37,15 @@ const CARRIER_LOSS_COUNT: u32 = 3;
 /// The same for repeats, once a datagram has reported an overload. Hedges are slower, and need two fewer.
 /// A connection costs a node as much as three syncs.
 const BUSY_CARRIER_LOSS_COUNT: u32 = 6;
+/// The same whatever has been answered in between, for a link that passes only some replies.
+const SCATTERED_LOSS_COUNT: u32 = 12;
 /// The further tokens for a connect, or one less to a further machine. The kernel repeats an unanswered SYN.
 const CARRIER_TOKEN_COUNT: u32 = 2;
 /// The first such connect is abandoned after this time, just before its next SYN. It doubles for each further one.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1950);
+/// A call on whose link UDP has worked connects this long after a datagram. Otherwise all the calls that an overload has
+/// left unanswered would connect although it has ended, and cause the next.
+const CONNECT_DELAY: Duration = Duration::from_millis(600);
 const TOKENS_PER_ANSWER: u32 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,6 +108,8 @@ struct Schedule {
     is_full_attempt: bool,
     /// The link time at which its pending connect is abandoned.
     connect_deadline: Option<Duration>,
+    /// The link time of a connect that any answer by datagram cancels.
+    connect_time: Option<Duration>,
 }
 
 /// The scheduler of one state machine. Its times are link times.
@@ -115,6 +122,8 @@ pub(crate) struct Scheduler {
     /// The hedges and repeats since the last answer or added carrier, and whether one has been added since the last answer.
     repeat_count: u32,
     has_added_carrier: bool,
+    /// The hedges and repeats since the last added carrier.
+    scattered_count: u32,
     abandoned_connect_count: u32,
     wake_time: Duration,
     /// Draws the jitter.
@@ -136,6 +145,7 @@ impl Scheduler {
             answer_count: 0,
             repeat_count: 0,
             has_added_carrier: false,
+            scattered_count: 0,
             abandoned_connect_count: 0,
             wake_time: Duration::MAX,
             generator: StdRng::from_seed(seed),
@@ -188,7 +198,7 @@ impl Scheduler {
     pub(crate) fn finish_step(&mut self, requester: &mut impl Requester) -> Duration {
         let (table, protocol) = requester.split_mut();
         let timeouts = protocol.timeouts_mut();
-        self.credit_answers(table);
+        self.credit_answers(table, timeouts);
         self.schedules.retain(|id, _| table.entries().contains_key(id));
         for (id, schedule) in &mut self.schedules {
             if schedule.connect_deadline.take_if(|time| *time <= timeouts.clock().now()).is_some() {
@@ -197,6 +207,16 @@ impl Scheduler {
             self.wake_time = self.wake_time.min(schedule.connect_deadline.unwrap_or(Duration::MAX));
         }
         std::mem::replace(&mut self.wake_time, Duration::MAX)
+    }
+
+    /// Returns a factor for a timeout, which keeps the calls that have started together from repeating together.
+    pub(crate) fn draw_jitter(&mut self) -> f64 {
+        self.generator.random_range(0.75..1.25)
+    }
+
+    /// Returns whether `id` gets a connect unless a datagram is answered first.
+    pub(crate) fn plans_connect(&self, id: RequestId) -> bool {
+        self.schedules.get(&id).is_some_and(|schedule| schedule.connect_time.is_some())
     }
 
     /// Makes the next step start at `time` at the latest.
@@ -234,6 +254,14 @@ impl Scheduler {
         need: &Need<'_>,
         id: RequestId,
     ) {
+        if let Some(time) = self.schedules.entry(id).or_default().connect_time.take()
+            && !table.has_datagram_answer()
+        {
+            match self.is_due(protocol.timeouts_mut(), time) {
+                true => self.add_connection(table, protocol, id, 1),
+                false => self.schedules.entry(id).or_default().connect_time = Some(time),
+            }
+        }
         let (entry, timeouts) = (&table.entries()[&id], protocol.timeouts_mut());
         let schedule = self.schedules.entry(id).or_default();
         if entry.progress_at.is_some() || !entry.is_sent() {
@@ -335,25 +363,41 @@ impl Scheduler {
         if entry.uses_datagrams
             && (is_replacement || (uses_stream && entry.has_connection()) || self.adds_carrier(table, need))
         {
-            if other == Carrier::Stream && !entry.has_connection() {
-                let token_count = match is_replacement {
-                    true => 0,
-                    false => CARRIER_TOKEN_COUNT - u32::from(!need.candidates.is_empty()),
-                };
-                table.budget().bucket.remove_tokens(get_client_time(table, timeouts), token_count);
-                let timeout = CONNECT_TIMEOUT * (1 << (self.abandoned_connect_count / 3).min(3));
-                self.schedules.entry(id).or_default().connect_deadline = Some(now + timeout);
+            if other == Carrier::Datagram || entry.has_connection() {
+                table.send(protocol, id, other);
+            } else if is_replacement {
+                self.add_connection(table, protocol, id, 0);
+            } else if self.profile.has_used_datagrams && !table.has_datagram_answer() {
+                self.schedules.entry(id).or_default().connect_time = Some(now + CONNECT_DELAY);
+                self.wake_at(now + CONNECT_DELAY);
+            } else {
+                let token_count = CARRIER_TOKEN_COUNT - u32::from(!need.candidates.is_empty());
+                self.add_connection(table, protocol, id, token_count);
             }
-            table.send(protocol, id, other);
         }
         table.send(protocol, id, usual);
+        let is_repeat = self.schedules.get(&id).is_some_and(|schedule| schedule.send_count > 0);
+        let jitter = if is_repeat { self.draw_jitter() } else { 1.0 };
         let schedule = self.schedules.entry(id).or_default();
         let timeout =
             (table.get_retransmission_timeout() + need.service_time).max(self.profile.minimum_timeout);
         let timeout = timeout.saturating_mul(1 << schedule.send_count.min(8)).min(LONGEST_TIMEOUT);
-        let jitter = if schedule.send_count == 0 { 1.0 } else { self.generator.random_range(0.75..1.25) };
         (schedule.send_count, schedule.repeat_time) =
             (schedule.send_count + 1, now + timeout.mul_f64(jitter));
+    }
+
+    fn add_connection(
+        &mut self,
+        table: &mut RequestTable,
+        protocol: &mut impl Protocol,
+        id: RequestId,
+        token_count: u32,
+    ) {
+        let timeouts = protocol.timeouts_mut();
+        table.budget().bucket.remove_tokens(get_client_time(table, timeouts), token_count);
+        let timeout = CONNECT_TIMEOUT * (1 << (self.abandoned_connect_count / 3).min(3));
+        self.schedules.entry(id).or_default().connect_deadline = Some(timeouts.clock().now() + timeout);
+        table.send(protocol, id, Carrier::Stream);
     }
 
     /// Rule 4.
@@ -362,6 +406,7 @@ impl Scheduler {
         let is_udp_proven =
             (self.profile.has_used_datagrams || table.has_datagram_answer()) && !table.has_fallback_answer();
         self.repeat_count += u32::from(loss_count > 0);
+        self.scattered_count += u32::from(loss_count > 0);
         // The machine of the last connect may be dead, so a further machine gets one sooner.
         let interval = match (is_udp_proven, self.has_added_carrier, !need.candidates.is_empty()) {
             (true, false, is_hedge)
@@ -376,9 +421,10 @@ impl Scheduler {
             (true, true, true) => CARRIER_LOSS_COUNT - 1,
             _ => CARRIER_LOSS_COUNT,
         };
-        let is_due = loss_count > u32::from(is_udp_proven) && self.repeat_count >= interval;
+        let is_due = loss_count > u32::from(is_udp_proven)
+            && (self.repeat_count >= interval || self.scattered_count >= SCATTERED_LOSS_COUNT);
         if is_due {
-            (self.repeat_count, self.has_added_carrier) = (0, true);
+            (self.repeat_count, self.scattered_count, self.has_added_carrier) = (0, 0, true);
         }
         is_due
     }
@@ -398,7 +444,7 @@ impl Scheduler {
 
     /// Rule 5. If the bucket has no more than `reserve` tokens, returns false, and a step starts when it has.
     fn take_token(&mut self, table: &RequestTable, timeouts: &Timeouts, reserve: u32) -> bool {
-        self.credit_answers(table);
+        self.credit_answers(table, timeouts);
         let (bucket, time) = (&table.budget().bucket, get_client_time(table, timeouts));
         let has_token =
             self.is_due(timeouts, timeouts.clock().now() + bucket.compute_wait(time, reserve + 1));
@@ -408,11 +454,15 @@ impl Scheduler {
         has_token
     }
 
-    fn credit_answers(&mut self, table: &RequestTable) {
+    fn credit_answers(&mut self, table: &RequestTable, timeouts: &Timeouts) {
         let new_count =
             table.answer_count() - std::mem::replace(&mut self.answer_count, table.answer_count());
         if new_count > 0 {
-            table.budget().bucket.add_tokens(TOKENS_PER_ANSWER * new_count);
+            table.budget().bucket.add_tokens(
+                get_client_time(table, timeouts),
+                TOKENS_PER_ANSWER * new_count,
+                table.is_served(),
+            );
             (self.repeat_count, self.has_added_carrier) = (0, false);
         }
     }

@@ -3,7 +3,7 @@
 use superblock_verifier::{Candidate, TimeLimit};
 use superblock_wire::{
     EntryStatus, KeyPair, Request, Response, StreamHello, Ticket,
-    datagram::{DatagramReply, DatagramRequest},
+    datagram::{DatagramReply, DatagramRequest, LoadReport, append_load_reports, get_witness_id},
     decode, encode,
     message::encode_batch,
 };
@@ -17,6 +17,7 @@ use crate::{
 };
 
 const DEADLINE: Duration = Duration::from_secs(45);
+const UNIX_TIME: u64 = 1_800_000_000;
 
 #[derive(Default)]
 struct OneResponseProtocol(Timeouts);
@@ -75,8 +76,9 @@ struct Driver {
 impl Driver {
     fn new(budget: TrafficBudget) -> Self {
         let create_candidate = |index| {
-            let key = KeyPair::from_private_key([index; 32]).public_key();
-            Candidate { key, signing_key: None, replica_count: 1, is_remembered: false }
+            let key_pair = KeyPair::from_private_key([index; 32]);
+            let (key, signing_key) = (key_pair.public_key(), Some(key_pair.signing_key()));
+            Candidate { key, signing_key, replica_count: 1, is_remembered: false }
         };
         let list = CandidateList::from(Vec::from_iter((0..24).map(create_candidate)));
         let table = RequestTable::new([1; 32], &list.peers, budget, Allowance::Queries);
@@ -84,7 +86,7 @@ impl Driver {
         Self {
             client: Client { table, protocol: OneResponseProtocol::default() },
             scheduler: Scheduler::new(profile, [2; 32]),
-            search: EntrySearch::new(&list, true, &mut StdRng::from_seed([3; 32])),
+            search: EntrySearch::new(&list, true, Some(UNIX_TIME), &mut StdRng::from_seed([3; 32])),
             now: Duration::ZERO,
             actions: Vec::new(),
         }
@@ -156,11 +158,32 @@ impl Driver {
 
     /// Answers the last hello with a wait of `wait_ms`, and returns its machine.
     fn answer_hello(&mut self, wait_ms: u32) -> Endpoint {
-        let (_, endpoint, request) = self.list_datagrams().pop().unwrap();
-        let reply = DatagramReply::Hello { tag: request.get_tag(), status: build_status(wait_ms) };
-        self.handle_input(Input::Datagram(&reply.encode()));
+        self.answer_hello_with_reports(wait_ms, |_, _| None)
+    }
+
+    /// Like [`Self::answer_hello`]. `create_report` gets the index and the keys of each witness.
+    fn answer_hello_with_reports(
+        &mut self,
+        wait_ms: u32,
+        create_report: impl Fn(usize, &KeyPair) -> Option<LoadReport>,
+    ) -> Endpoint {
+        let Some((_, endpoint, DatagramRequest::Hello { tag, nonce, .. })) = self.list_datagrams().pop()
+        else {
+            panic!("{:?} does not end with a hello", self.actions)
+        };
+        let (reply, mut indexes) =
+            (DatagramReply::Hello { tag, status: build_status(wait_ms) }.encode(), 0..);
+        let reply = append_load_reports(reply, &nonce, |id| {
+            let mut key_pairs = (0..24).map(|index| KeyPair::from_private_key([index; 32]));
+            create_report(indexes.next()?, &key_pairs.find(|keys| get_witness_id(&keys.public_key()) == *id)?)
+        });
+        self.handle_input(Input::Datagram(&reply));
         endpoint
     }
+}
+
+fn sign_report(key_pair: &KeyPair, wait_seconds: u64) -> Option<LoadReport> {
+    Some(LoadReport::sign(key_pair, UNIX_TIME, Duration::from_secs(wait_seconds)))
 }
 
 fn build_status(wait_ms: u32) -> EntryStatus {
@@ -172,13 +195,15 @@ fn build_status(wait_ms: u32) -> EntryStatus {
 fn a_repeat_follows_a_doubling_timeout_and_the_third_loss_adds_a_connection() {
     let mut driver = Driver::new(TrafficBudget::default());
     let id = driver.client.open_request(0, true);
-    driver.serve_each(2600, &[id], Priority::Normal);
-    let [0, 300, third, fourth] = driver.list_datagram_times()[..] else { panic!("{:?}", driver.actions) };
+    driver.serve_each(3200, &[id], Priority::Normal);
+    let [0, 300, third, fourth, ..] = driver.list_datagram_times()[..] else {
+        panic!("{:?}", driver.actions)
+    };
     assert!(
         (450..750).contains(&(third - 300)) && (900..1500).contains(&(fourth - third)),
         "{third}, {fourth}"
     );
-    assert_eq!(driver.list_connect_times(), [fourth]);
+    assert_eq!(driver.list_connect_times(), [fourth + 600]);
 }
 
 #[test]
@@ -226,9 +251,93 @@ fn silence_moves_the_hello_to_other_machines_and_costs_few_packets() {
     assert_eq!(driver.seek_entry(45_000), Admission::Pending);
     let datagrams = driver.list_datagrams();
     let machines = std::collections::BTreeSet::from_iter(datagrams.iter().map(|(_, endpoint, _)| *endpoint));
-    assert_eq!(driver.list_datagram_times()[..8], [0, 600, 1800, 1800, 4200, 9000, 18_600, 28_200]);
+    let times = driver.list_datagram_times();
+    assert_eq!(times[..2], [0, 600]);
+    for (time, expected) in times[2..].iter().zip([1800, 3600, 8400, 17_700, 33_000]) {
+        assert!(time.abs_diff(expected) <= expected / 4, "{times:?}");
+    }
     assert_eq!(machines.len(), datagrams.len());
-    assert!(datagrams.len() <= 9 && driver.list_connect_times().len() <= 3, "{:?}", driver.actions);
+    assert!(datagrams.len() <= 8 && driver.list_connect_times().len() <= 2, "{:?}", driver.actions);
+}
+
+#[test]
+fn the_answer_to_a_hedge_cancels_its_connect() {
+    let mut driver = Driver::new(TrafficBudget::default());
+    while driver.list_datagrams().len() < 4 {
+        driver.seek_entry(100);
+    }
+    driver.answer_hello(900_000);
+    driver.seek_entry(700);
+    assert_eq!(driver.list_connect_times(), []);
+}
+
+#[test]
+fn an_unserved_call_gains_its_tokens_at_doubling_intervals() {
+    let mut driver = Driver::new(TrafficBudget::default());
+    driver.seek_entry(0);
+    driver.answer_hello(0);
+    driver.seek_entry(0);
+    driver.client.table.budget().bucket.remove_tokens(driver.now, bucket::CAPACITY);
+    let ids = Vec::from_iter((0..20).map(|peer| driver.client.open_request(peer, true)));
+    driver.serve_each(20_000, &ids, Priority::Fallback);
+    assert_eq!(driver.list_datagram_times(), [0, 3000, 9000]);
+}
+
+#[test]
+fn silent_machines_count_among_those_that_are_asked_for_a_shorter_wait() {
+    let mut driver = Driver::new(TrafficBudget::default());
+    driver.seek_entry(700);
+    driver.answer_hello(20_000);
+    driver.seek_entry(19_000);
+    assert_eq!(driver.actions.len(), 3);
+}
+
+#[test]
+fn load_reports_replace_all_further_hellos() {
+    for (wait_ms, is_refused) in [(20_000, false), (50_000, true)] {
+        let mut driver = Driver::new(TrafficBudget::default());
+        driver.seek_entry(100);
+        driver.answer_hello_with_reports(wait_ms, |_, keys| sign_report(keys, u64::from(wait_ms) / 1000));
+        let due_time = Duration::from_millis(u64::from(wait_ms) + 100);
+        let expected =
+            if is_refused { Admission::Overloaded { due_time } } else { Admission::Queued { due_time } };
+        assert_eq!((driver.seek_entry(0), driver.actions.len()), (expected, 1));
+    }
+}
+
+#[test]
+fn a_witness_is_asked_unless_its_report_is_authentic_current_and_long() {
+    let wait = Duration::from_secs(60);
+    type CreateReport<'a> = &'a dyn Fn(&KeyPair) -> Option<LoadReport>;
+    let create_reports: [CreateReport<'_>; 5] = [
+        &|_| None,
+        &|keys| sign_report(keys, 5),
+        &|keys| Some(LoadReport::sign(keys, UNIX_TIME - 16, wait)),
+        &|keys| Some(LoadReport::sign(keys, UNIX_TIME + 16, wait)),
+        &|keys| {
+            let mut report = sign_report(&KeyPair::from_private_key([99; 32]), 60)?;
+            report.witness = get_witness_id(&keys.public_key());
+            Some(report)
+        },
+    ];
+    for (create_report, wait_ms) in
+        create_reports.iter().flat_map(|create| [(create, 20_000), (create, 60_000)])
+    {
+        for honest_index in 0..2 {
+            let (mut driver, honest_id) = (Driver::new(TrafficBudget::default()), std::cell::Cell::new(None));
+            driver.seek_entry(100);
+            driver.answer_hello_with_reports(wait_ms, |index, keys| {
+                if index != honest_index {
+                    return sign_report(keys, 60);
+                }
+                honest_id.set(Some(get_witness_id(&keys.public_key())));
+                create_report(keys)
+            });
+            assert_eq!(driver.seek_entry(0), Admission::Pending);
+            let entry = driver.answer_hello(0);
+            assert_eq!(Some(driver.client.table.get_witness_id(entry.peer)), honest_id.get());
+        }
+    }
 }
 
 #[test]

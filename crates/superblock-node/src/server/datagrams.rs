@@ -185,7 +185,7 @@ impl DatagramService {
         // A backlog may be of forged hellos. A client can ask for the attestations with its cookie instead.
         let relays_attestations = !server.scheduler.has_job(&[Class::Hello]);
         datagrams.retain_mut(|(request, path)| {
-            let DatagramRequest::Hello { tag, wait_limit_ms, ref mut attest, .. } = *request else {
+            let DatagramRequest::Hello { tag, nonce, wait_limit_ms, ref mut attest } = *request else {
                 return true;
             };
             let answer_hello = || server.admission.answer_hello(now, path.client, wait_limit_ms);
@@ -204,7 +204,10 @@ impl DatagramService {
                 is_attesting,
                 ..*status.get_or_insert_with(|| EntryStatus::build(source, ticket))
             };
-            let datagram = DatagramReply::Hello { tag, status }.encode();
+            let mut datagram = DatagramReply::Hello { tag, status }.encode();
+            if ticket.wait_ms > 0 {
+                datagram = server.relay.append_load_reports(datagram, &nonce);
+            }
             server.metrics.clients().record_datagram(path.client, tag.session, now);
             server.metrics.record_datagrams(DatagramOutcome::Hello, 1);
             server.metrics.record_events(Event::DatagramBytes, datagram.len());

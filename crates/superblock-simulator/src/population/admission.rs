@@ -51,6 +51,11 @@ impl Admission {
         }
     }
 
+    /// Returns the wait of its load report, if it signs one.
+    pub fn get_reported_wait(&self) -> Option<Duration> {
+        Some(self.status.hello_wait).filter(|wait| !wait.is_zero())
+    }
+
     pub fn record_queue_delay(&mut self, delay: Duration) {
         self.queue_delays = (self.queue_delays.0 + delay, self.queue_delays.1 + 1);
     }

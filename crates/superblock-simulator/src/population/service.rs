@@ -8,7 +8,9 @@ use superblock_client_core::sync::{ConnectionId, Endpoint};
 use superblock_testkit::adversary::{Action, RelayFault};
 use superblock_wire::{
     StreamHello,
-    datagram::{DatagramReply, DatagramRequest, Nonce},
+    datagram::{
+        DatagramReply, DatagramRequest, LoadReport, Nonce, WitnessId, append_load_reports, get_witness_id,
+    },
     decode,
     relay::RelayRequest,
 };
@@ -181,6 +183,15 @@ impl Population<'_> {
         }
     }
 
+    /// The reports arrive without delay. Each phone's clock starts at the same Unix time.
+    fn sign_load_report(&self, id: &WitnessId) -> Option<LoadReport> {
+        let is_witness = |node: &usize| get_witness_id(&self.setup.get_key_pair(*node).public_key()) == *id;
+        let node = (0..self.nodes.len()).find(is_witness)?;
+        let has_relay = self.setup.peers[node].relay_fault == RelayFault::None;
+        let wait = self.nodes[node].core.admission.as_ref().filter(|_| has_relay)?.get_reported_wait()?;
+        Some(LoadReport::sign(self.setup.get_key_pair(node), self.setup.unix_time, wait))
+    }
+
     /// Returns the phone, the connection and the script of the reply to `job`, if it has one.
     fn answer_job(&mut self, node: usize, job: Job) -> Option<(usize, Option<ConnectionId>, Vec<Action>)> {
         let context = self.draw_context(node);
@@ -195,6 +206,13 @@ impl Population<'_> {
                         }
                         _ => true,
                     });
+                }
+                if let (DatagramRequest::Hello { nonce, .. }, [Action::Send(reply)]) =
+                    (&request, &mut actions[..])
+                    && matches!(DatagramReply::decode(reply), Some(DatagramReply::Hello { status, .. }) if status.ticket.wait_ms > 0)
+                {
+                    *reply =
+                        append_load_reports(std::mem::take(reply), nonce, |id| self.sign_load_report(id));
                 }
                 if let DatagramRequest::Relay { tag, request, .. } = request
                     && let Some(DatagramReply::Data { .. }) =

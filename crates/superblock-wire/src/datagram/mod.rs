@@ -6,6 +6,7 @@
 
 mod cookie;
 mod flags;
+mod load_report;
 mod peer_request;
 mod query;
 mod responder;
@@ -15,6 +16,10 @@ pub use cookie::{
     COOKIE_LIFETIME, Cookie, CookieFields, CookieKey, CookieKind, MAXIMUM_WAIT, TICKET_LIFETIME,
 };
 pub use flags::{LOSS_BIT, RequestFlags, has_overload_mark, set_overload_mark};
+pub use load_report::{
+    LoadReport, WITNESS_COUNT, WitnessId, append_load_reports, encode_witnesses, get_witness_id,
+    read_load_reports,
+};
 pub use peer_request::{PeerAuthenticator, PeerRequest, Subject};
 pub use query::{encode_query_body, is_query_request};
 pub(crate) use responder::sign_current_claims;
@@ -175,7 +180,7 @@ pub enum DatagramRequest {
     Hello {
         /// Echoed in the reply.
         tag: Tag,
-        /// Only release 0.4.0 uses it.
+        /// It [names witnesses](encode_witnesses). Release 0.4.0 signs it.
         nonce: Nonce,
         /// A node whose wait would be longer sends no reply.
         wait_limit_ms: Option<u32>,
@@ -235,7 +240,7 @@ pub enum DatagramReply {
         /// The request's tag.
         tag: Tag,
     },
-    /// The answer to a hello.
+    /// The answer to a hello. [Load reports](read_load_reports) can follow its fields.
     Hello {
         /// The request's tag.
         tag: Tag,
@@ -475,7 +480,7 @@ impl DatagramReply {
             (HELLO_REPLY | ATTESTING_HELLO_REPLY, tag, fields) => {
                 let status = EntryStatus {
                     is_attesting: kind == ATTESTING_HELLO_REPLY,
-                    ..crate::decode(fields).ok()?
+                    ..postcard::from_bytes(fields).ok()?
                 };
                 Some(Self::Hello { tag, status })
             }

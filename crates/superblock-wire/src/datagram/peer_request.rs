@@ -19,7 +19,8 @@ use superblock_chain::Hash;
 use zeroize::Zeroizing;
 
 use super::{
-    ATTESTATION_REQUEST, CLAIM_REQUEST, Cookie, DatagramRequest, Nonce, Tag, encode_datagram, split_header,
+    ATTESTATION_REQUEST, CLAIM_REQUEST, Cookie, DatagramRequest, LoadReport, Nonce, Tag, encode_datagram,
+    split_header,
 };
 use crate::{
     KeyPair, PublicKey, SigningKey,
@@ -58,6 +59,8 @@ pub struct PeerRequest {
     pub cookie: Cookie,
     legacy_mac: Mac,
     mac: Mac,
+    /// The sender's. The MAC does not cover it.
+    pub load_report: Option<LoadReport>,
 }
 
 impl PeerRequest {
@@ -87,7 +90,9 @@ impl PeerRequest {
     pub fn encode(&self) -> Vec<u8> {
         let mut datagram = self.encode_legacy_request();
         datagram.extend(self.mac);
-        datagram.resize(self.to_client_request().get_minimum_size(), 0);
+        datagram.extend(crate::encode(&self.load_report));
+        // The last byte holds the flags.
+        datagram.resize(self.to_client_request().get_minimum_size().max(datagram.len() + 1), 0);
         datagram
     }
 
@@ -99,8 +104,10 @@ impl PeerRequest {
             _ => return None,
         };
         let (&nonce, fields) = fields.split_first_chunk()?;
-        let (sender, cookie, legacy_mac, mac) = postcard::from_bytes(fields.strip_prefix(&MARKER)?).ok()?;
-        let request = Self { subject, tag, nonce, sender, cookie, legacy_mac, mac };
+        let ((sender, cookie, legacy_mac, mac), padding) =
+            postcard::take_from_bytes(fields.strip_prefix(&MARKER)?).ok()?;
+        let load_report = postcard::from_bytes(padding).unwrap_or(None);
+        let request = Self { subject, tag, nonce, sender, cookie, legacy_mac, mac, load_report };
         (datagram.len() >= request.to_client_request().get_minimum_size()).then_some(request)
     }
 }
@@ -182,8 +189,16 @@ impl PeerAuthenticator {
     /// Returns a request to the peer.
     pub fn create_request(&self, subject: Subject, tag: Tag, nonce: Nonce, cookie: Cookie) -> PeerRequest {
         let sender = shorten_key(&self.key_pair.public_key());
-        let mut request =
-            PeerRequest { subject, tag, nonce, sender, cookie, legacy_mac: ABSENT_MAC, mac: ABSENT_MAC };
+        let mut request = PeerRequest {
+            subject,
+            tag,
+            nonce,
+            sender,
+            cookie,
+            legacy_mac: ABSENT_MAC,
+            mac: ABSENT_MAC,
+            load_report: None,
+        };
         if self.has_legacy_machine.load(Relaxed) {
             request.legacy_mac = self.get_legacy_keys().compute_mac(&request.encode_fields());
         }

@@ -24,7 +24,7 @@ fn create_driver(budget: &TrafficBudget, start_time: u64) -> Driver {
 
 impl Driver {
     fn greet_machine(&mut self, ticket: Ticket) {
-        let hello = PlainRequest::Hello { wait_limit: None };
+        let hello = PlainRequest::Hello { wait_limit: None, witnesses: Default::default() };
         let id = self.table.insert_plain(&mut self.protocol.timeouts, MACHINE, hello, true);
         let (tag, status) =
             (self.send_flight(id)[0].get_tag(), EntryStatus { ticket, is_busy: true, ..Default::default() });

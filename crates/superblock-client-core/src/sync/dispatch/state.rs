@@ -130,7 +130,12 @@ impl SyncState {
             first_download: None,
             race_checks: BTreeMap::new(),
             table,
-            entries: EntrySearch::new(websockets.select_direct_list(list), uses_datagrams, &mut generator),
+            entries: EntrySearch::new(
+                websockets.select_direct_list(list),
+                uses_datagrams,
+                Some(unix_time),
+                &mut generator,
+            ),
             websockets,
             prefetch: None,
             list_version: list.version,

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use superblock_wire::{
     PublicKey,
+    datagram::WitnessId,
     relay::{KeyPrefix, shorten_key},
 };
 
@@ -38,6 +39,12 @@ impl Directory {
 
     pub(super) fn find_index(&self, prefix: &KeyPrefix) -> Option<usize> {
         self.prefixes.binary_search(&u64::from_be_bytes(*prefix)).ok()
+    }
+
+    pub(super) fn find_witness(&self, id: &WitnessId) -> Option<&Arc<Peer>> {
+        let index =
+            self.prefixes.binary_search_by_key(&u32::from_be_bytes(*id), |prefix| (prefix >> 32) as u32);
+        index.ok().map(|index| &self.peers[index])
     }
 
     pub(super) fn find_peer(&self, prefix: &KeyPrefix) -> Option<&Arc<Peer>> {

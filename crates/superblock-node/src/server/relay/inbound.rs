@@ -208,6 +208,9 @@ impl InboundLinks {
         let mut buffer = [0; MAXIMUM_DATAGRAM_SIZE];
         loop {
             if let Some(request) = request.take() {
+                if let Some(peer) = self.server.relay.directory.load().find_peer(&request.sender) {
+                    *peer.load_report.lock() = request.load_report;
+                }
                 deadlines.lock().record_request(self.server.limits.relay_link_timeout);
                 socket.send(&self.build_reply(address, &request)).await.ok();
             }

@@ -14,7 +14,9 @@ use std::{
 use parking_lot::Mutex;
 use superblock_wire::{
     Claim, ClaimDetails,
-    datagram::{Cookie, DatagramReply, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, Subject, Tag},
+    datagram::{
+        Cookie, DatagramReply, LoadReport, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, Subject, Tag,
+    },
 };
 use tokio::{
     net::UdpSocket,
@@ -214,13 +216,15 @@ impl Machine {
         authenticator: &PeerAuthenticator,
         subject: Subject,
         nonce: Nonce,
+        load_report: Option<LoadReport>,
         verify_statement: impl Fn(&Statement, bool) -> bool,
     ) -> Statement {
         let (tag, start_time) = (Tag { session: rand::random(), request: rand::random() }, Instant::now());
         let (sender, receiver) = oneshot::channel();
         self.reply_senders.lock().retain(|_, sender| !sender.is_closed());
         self.reply_senders.lock().insert(tag, sender);
-        let request = authenticator.create_request(subject, tag, nonce, self.get_cookie());
+        let mut request = authenticator.create_request(subject, tag, nonce, self.get_cookie());
+        request.load_report = load_report;
         if let Err(error) = self.send_datagram(&request.encode()).await {
             self.pool.report_failure(self.address, &error);
         }

@@ -7,6 +7,7 @@ mod batch;
 mod directory;
 mod inbound;
 mod listed_machine;
+mod load_reports;
 mod machine;
 mod metrics;
 mod peer;
@@ -23,7 +24,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use superblock_wire::{
     Response,
-    datagram::{PeerRequest, Subject, Tag},
+    datagram::{LoadReport, PeerRequest, Subject, Tag},
     relay::{MAXIMUM_RELAY_BATCH_LENGTH, RelayRequest},
 };
 use tokio::{
@@ -82,6 +83,8 @@ pub(super) struct Relay {
     queue_changes: Notify,
     /// Limits the scans of [`InboundLinks::record_turn`].
     reopening_limit: Mutex<TokenBucket>,
+    /// The node's last one, with the time of its signature.
+    load_report: Mutex<Option<(Instant, LoadReport)>>,
 }
 
 impl Relay {
@@ -92,6 +95,7 @@ impl Relay {
             queue: Mutex::default(),
             queue_changes: Notify::new(),
             reopening_limit: Mutex::new(TokenBucket::new(inbound::REOPENING_INTERVAL, 1)),
+            load_report: Mutex::default(),
         }
     }
 

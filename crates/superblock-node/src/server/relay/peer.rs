@@ -12,7 +12,7 @@ use superblock_chain::{BlockReference, Work};
 use superblock_net::dial;
 use superblock_wire::{
     PeerAddress, PublicKey, SigningKey,
-    datagram::{Nonce, PeerAuthenticator, Subject},
+    datagram::{LoadReport, Nonce, PeerAuthenticator, Subject},
 };
 use tokio::{
     sync::{Notify, watch},
@@ -43,6 +43,8 @@ pub(super) struct Peer {
     authenticator: OnceLock<PeerAuthenticator>,
     pub inbound_limit: Arc<RateLimit>,
     pub inbound_links: Mutex<LinkSet>,
+    /// From its last request.
+    pub load_report: Mutex<Option<LoadReport>>,
     /// Set by [`Self::start_resolvers`].
     machines: OnceLock<ResolvedMachines>,
     outcomes: Mutex<Outcomes>,
@@ -108,6 +110,7 @@ impl Peer {
             authenticator: OnceLock::new(),
             inbound_limit: Arc::new(RateLimit::with_weight(get_link_weight(role))),
             inbound_links: Mutex::default(),
+            load_report: Mutex::default(),
             outcomes: Mutex::default(),
             unresponsive_count,
         }
@@ -198,8 +201,10 @@ impl Peer {
             metrics.sent_count.inc();
             machine.record_request();
         }
+        let (authenticator, load_report) =
+            (self.get_authenticator(server), server.relay.get_load_report(server));
         let signed = machine
-            .request_statement(self.get_authenticator(server), self.get_subject(), nonce, verify_statement)
+            .request_statement(authenticator, self.get_subject(), nonce, load_report, verify_statement)
             .await;
         if !is_relayed {
             self.outcomes.lock().last_statement = Some((signed.clone(), server.node.load_snapshot().tip()));

@@ -5,7 +5,10 @@ use std::time::Duration;
 use superblock_node::server::ServerSockets;
 use superblock_wire::{
     KeyPair,
-    datagram::{Cookie, DatagramReply, PeerAuthenticator, PeerRequest, Subject, Tag},
+    datagram::{
+        Cookie, DatagramReply, LoadReport, PeerAuthenticator, PeerRequest, Subject, Tag, encode_witnesses,
+        read_load_reports,
+    },
 };
 use tokio::time::timeout;
 
@@ -55,6 +58,29 @@ async fn only_a_listed_key_with_the_cookie_of_its_address_gets_a_link() {
     assert_eq!(node.read_counter("relay_opened_links").await, 1);
     assert_eq!(node.read_counter("relay_served_requests").await, 2);
     assert_eq!(node.read_metric("superblock_datagrams_total{outcome=\"claim\"}").await, 5.0);
+}
+
+#[tokio::test]
+async fn a_ticket_comes_with_the_load_report_of_each_named_witness() {
+    let node = Fixture::start(create_relay_limits());
+    let (named, unnamed) = (MockMachine::start(&node, 1).await, MockMachine::start(&node, 2).await);
+    set_peers(&node, &[&named.address, &unnamed.address]).await;
+    let link = Client::connect(&node).await;
+    let (_, cookie, _) = link.request_claim(None).await;
+    let reports = [1, 2].map(|byte| LoadReport::sign(&KeyPair::from_private_key([byte; 32]), 0, TIMEOUT));
+    for (key_byte, report) in (1..).zip(reports) {
+        let mut request = create_peer_request(&node, key_byte, cookie);
+        request.load_report = Some(report);
+        exchange_request(&node, &link, request).await;
+    }
+    let (client, nonce) = (Client::connect(&node).await, encode_witnesses([reports[0].witness]));
+    let hello = DatagramRequest::Hello { tag: TAG, nonce, wait_limit_ms: None, attest: None }.encode();
+    wait_until(async || {
+        crate::admission::fetch_ticket(&client).await;
+        client.socket.send(&hello).await.unwrap();
+        read_load_reports(&client.receive_datagram().await) == reports[..1]
+    })
+    .await;
 }
 
 #[tokio::test]
