@@ -194,3 +194,34 @@ quarter of a core, where up to 31% fail. Under a flood, one address gets one sha
 
 Eight claims and an update cost a one-core node **2 to 8% more** than in 0.3.0: 946 against 920 µs at 1,000 claims/s, 423 against 414 at
 8,000, and 186 against 173 at 30,000. These are means of 6 alternating runs of 2 s on loopback, which vary by up to a third.
+
+## Simulated delays, headers and overloads
+
+These have no monitors. `delay` and `many-forks` are for `--supporter-count 12` at commit a475eb0.
+
+`simulate delay --syncs 500` combines random strategies and timings against phones without memory. Every sync should take less than 20 s at 100 ms, and end
+before its deadline at 400 ms. **That target is missed.** Cells give the p99.
+
+| round trip | 1 of 32 hostile | 7 of 32 | 7 of 20 |
+|---|---|---|---|
+| 100 ms | 14.1 s | 19.5 s | **20.2 s** |
+| 400 ms | 17.0 s | 28.6 s | 27.7 s |
+
+Up to 4.4% refused, all with `close_race`. With 90 of 100 hostile, 91% refused. None adopted a wrong tip.
+
+The target is 600 in 99% of the syncs, at 4 million blocks. These are each experiment's worst rows, with `--syncs 1000`.
+
+| experiment | p99 | most |
+|---|---|---|
+| `many-forks`: a third of 100 peers serve distinct chains; none refused | 584 | 737 |
+| `partition`: a losing branch of 3,700 blocks; only close races refused | 525 | 569 |
+
+`simulate population` models 20 nodes that carry about 12,000 syncs a second. The target is 99% verified.
+Real machines can do worse. These figures are of a model whose nodes sent no overload marks.
+
+| syncs a second | verified | p99 | verified with `--no-relays` |
+|---|---|---|---|
+| 18,000 for 20 s | **90.5%** | 45 s | 1.0% |
+| 60,000 for 2 s | 100% | 26 s | 1.5% |
+| 6,000, with power losses | 100% | 9.7 s | 56% |
+| 5,000, with a fork | 100% | 22 s | 61% |

@@ -173,3 +173,29 @@ of 60 to 150: refusals with 13 honest peers fell from 19 to 5 of 4,032 on the fa
 
 Left as misses: those refusals; a first sync against the superblock fork takes 60 KB, not 45; and 7 silent claims cost 6.9 s,
 not 6, because the claimants of a tip are asked in waves and the last wave's timeout starts after 1.15 s.
+
+## The first runs with monitors
+
+Default wallets sync 50 times a second against 24 peers and 3 monitors, with round trips of 100 ms to and between them. All processes shared 4 cores of a virtual AMD EPYC.
+
+| `monitors-` | fault | counted after | refusals | p99 |
+|---|---|---|---|---|
+| *target* | 7 peers turn hostile | 20 s | 1% | 2 s |
+| `stallers` | with different faults | | 0 of 1,460 | 1.14 s |
+| `mixed` | with different strategies, and forge complaints | | 0 of 1,528 | 1.34 s |
+| `phones-only` | and stall only wallets | | 0 of 1,460 | 1.20 s |
+| `flapping` | for 1 s of every 4 s | | 0 of 1,459 | 1.02 s |
+| `turns` | for 2 s each, in turn | | 0 of 1,459 | 0.83 s |
+| `entries` | and withhold data and attestations | | 0 of 1,460 | 1.80 s |
+| *target* | two peers fail | 15 s | none | under 1 s |
+| `dead-peers` | and a monitor dies | | 0 of 1,469 | 0.83 s |
+| `compromised` | beside a staller and a compromised monitor | | 0 of 981 | 0.83 s |
+| `down` | only the monitors die | 0 s | 0 of 610 | 1.69 s |
+
+Until stallers are marked, about 4 s after they start, nearly every sync refuses. Each key's first offence has that cost, whenever it comes.
+
+In `shallow-fork` and `deep-fork`, 7 of 8 peers serve a fork, and the honest peer and then the monitors are paused, cut off and killed. None of 1,342 syncs adopted the fork.
+In `honest-faults`, overload, reorgs and restarts made no honest key faulty.
+
+`measure-adversaries`: for `stall` and `superblock-fork` at 110,000 blocks, a development build on those 4 cores adopted no other tip with an honest peer. With all 24 peers, all 448 syncs verified within 1 s and 18 KB, and all 224 on the slow link within 5 s.
+With only 8 peers, which marks do not reduce, 31% refused with `silent_higher_claim`. **It missed two targets:** 97 of 224 syncs without an honest peer took over 20 s, and the client held up to 19 MB.

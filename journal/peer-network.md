@@ -56,3 +56,15 @@ A branch that was submitted at the instant of the partition, when every node had
 
 Two further runs were discarded because the proxy process reached its limit of 20,000 descriptors. It now starts
 the nodes in groups and retries a failed accept, which happened 154 times in one run above and never in the others.
+
+## Addresses and probes
+
+An outbound peer's `Hello` supplies addresses, and an inbound one's only its own: at most 4 a minute from one public IPv4 /16 or IPv6 /32.
+A node takes the addresses that it dials or passes on from each supplier in turn. It accepts no private or reserved address from a public peer.
+Until it is first ready, it also dials the listed peers and its earlier ones, and while none of its seeds answers, those of the signed list.
+With an old tip and no connected seed, it reads a seed's `Hello` each second, and answers if that has other work.
+It retries at most 32 failed seeds a second, and as many other addresses.
+
+A key other than the node's own gets one outbound connection. Every 5 to 15 s, a node dials another seed address, or the name, of a connected key. It changes to that machine
+if it announces more work, or equal work and a better status. A future tip ranks last only if its machine is unready, and the connected machine's clock agrees with the node's.
+The node sends its own `Hello` only if it changes, so that a full machine evicts no inbound peer otherwise.

@@ -17,7 +17,7 @@ A network recovers only if the packets that it *serves* for one sync stay below 
 ## Fix
 
 One phone cannot tell an overload from a link that filters UDP, or from peers that withhold data, and the twelve attempts below failed on that diagnosis. Now the nodes make it.
-Phones flag each request that follows a lost one, and a node that loses a tenth of its requests [marks](../../docs/protocol.md#overload-marks) its claims.
+Phones flag each request that follows a lost one, and a node that loses a tenth of its requests [marks](../../docs/protocol.md#admission) its claims.
 Only marks make a sync *congested*. It then follows the policy of attempt 12, with fewer connections: see [the architecture](../../docs/architecture.md#load-and-floods).
 
 The seconds after the trigger's end from which 95% of new syncs verify within 10 s, with one figure for each run. The cases allow 60, 50 and 60 s.

@@ -41,7 +41,7 @@ pub enum Promise {
     /// A restarted node vouches for no tip before it has caught up.
     ReadyAfterCatchUp,
     /// A node reports a wrong clock, a blocked log or a damaged segment within 10 s. If it starts with
-    /// a lost or truncated segment, it reports that before it is ready.
+    /// a lost or truncated segment, it reports that before it is ready. This can fail for damage that only the scrub finds.
     CauseReported,
     /// Every sync and every proof has fewer than 1,000 headers.
     ProofSize,

@@ -89,7 +89,8 @@ impl PoolUpdate {
 pub struct Hello {
     /// Where the sender listens. An unspecified IP address stands for the connection's source.
     pub advertised_address: Option<GossipAddress>,
-    /// A random sample of the sender's address book.
+    /// A random sample of the sender's address book. An address with a random key and port 0 is a *marker*, by which
+    /// the sender recognizes a dial to itself.
     pub addresses: Vec<GossipAddress>,
     /// The sender's tip.
     pub announcement: Announcement,
@@ -246,7 +247,7 @@ pub enum PeerResponse {
     Headers(HeaderBatch),
     /// A non-empty prefix of the bodies.
     Bodies(Vec<Vec<Transaction>>),
-    /// Sequence numbers and ids, oldest first.
+    /// Sequence numbers, whose low 4 bits are the [`RankClass`], and ids, oldest first.
     TransactionIds(Vec<(u64, Hash)>),
     /// The transactions that the pool still holds among the first `id_count` ids.
     Transactions {

@@ -5,7 +5,7 @@ use strum::{Display, VariantArray};
 
 use super::{DatagramFault, Fault};
 
-/// What a hostile node does. `docs/adversaries.md` lists the seeded variants of each strategy.
+/// What a hostile node does. The seed selects a variant of each strategy.
 #[derive(
     Clone,
     Copy,

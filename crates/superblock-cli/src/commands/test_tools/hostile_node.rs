@@ -13,7 +13,7 @@ use crate::output::{ExitStatus, Output};
 
 /// Run a test node on loopback that tries to mislead or delay light clients.
 ///
-/// `devnet --hostile` starts these. docs/adversaries.md describes the strategies.
+/// `devnet --hostile` starts these. docs/adversaries.md has their measured effects.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  \
     superblock hostile-node --network history/network.toml --history-directory history \\\n    \
