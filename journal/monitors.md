@@ -90,3 +90,6 @@ A node relays for an unproved address only if it admits the hello at once and no
 | The phone has stored the heavier tip of a partition's marked minority | `below_stored_work` | The exclusions end before that refusal. Ending them sooner would draw stallers whenever the drawn peers lag by a block. | verified |
 | The list has changed, and the monitors are gone or the wallet uses a proxy | one refusal | Any unattested sync with a publisher takes the version from a hello. | none |
 | Every drawn peer stalls on its own tip | refused after 45 s | It refuses once all have timed out, unless the network is loaded. One shared tip still takes 45 s: its rounds get no full attempt, and it looks like an outage. | under 20 s |
+| A hostile entry corrupts its data while the honest nodes are busy | 0.8 and 1.6% of `monitors-mixed` refused at the deadline | Its round was neither repeated nor ever overdue, so no other peer was asked. Such a round now counts as abandoned. Only runs that lacked CPU time showed it. | none in the simulator |
+
+The p99 of 0.95 s was one run of three. On cores with more competing load, it was 1.09 and 1.12 s. Many syncs then take their claims by relay, which costs 100 ms, probably because one delay keeps a node busy for a minute.

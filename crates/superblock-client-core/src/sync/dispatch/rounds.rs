@@ -61,15 +61,9 @@ pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
 pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan: &Plan) -> bool {
     let mut needs_entry = false;
     for (&tip, query) in &plan.queries {
-        // On a loaded network, the tokens are kept from the machines that are idle and yet have missed a round.
-        let is_lure = |endpoint| {
-            state.is_loaded
-                && state.entries.is_rejected(endpoint)
-                && !state.table.get_machine(endpoint).is_busy
-        };
         let rounds = state.list_requests().filter(|(_, entry, purpose)| {
             let is_idle = entry.is_sent() && !entry.has_connection();
-            is_round_for(*purpose, tip) && (!is_idle || !is_lure(entry.endpoint) || state.is_disputed(tip))
+            is_round_for(*purpose, tip) && !(is_idle && is_suspended_source(state, entry.endpoint, tip))
         });
         // The stalls of a majority would change nothing, and full attempts would add to an overload.
         let (timed_ids, other_ids): (Vec<_>, Vec<_>) = rounds.map(|(id, ..)| id).partition(|id| {
@@ -112,6 +106,15 @@ pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan
             && !timed_ids.iter().chain(&other_ids).any(|id| state.is_in_flight(*id));
     }
     needs_entry
+}
+
+/// Returns whether the rounds about `tip` to `endpoint` are not repeated. On a loaded network, the tokens are kept from the
+/// machines that are idle and yet have missed a round.
+fn is_suspended_source(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> bool {
+    state.is_loaded
+        && state.entries.is_rejected(endpoint)
+        && !state.table.get_machine(endpoint).is_busy
+        && !state.is_disputed(tip)
 }
 
 fn is_claimant(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> bool {
@@ -231,7 +234,8 @@ fn has_timely_request(
         // Nothing carries such a round any further, so it would never be overdue.
         let is_abandoned = entry.has_datagram_failure
             && entry.first_attempt_at.is_none()
-            && matches!(purpose, Purpose::Round { tip, .. } if !plan.queries.contains_key(&tip));
+            && matches!(purpose, Purpose::Round { tip, .. }
+                if !plan.queries.contains_key(&tip) || is_suspended_source(state, entry.endpoint, tip));
         !is_lost && !is_deferred && !is_abandoned && !state.is_overdue(entry, purpose)
     })
 }

@@ -8,7 +8,9 @@ use rand_pcg::Pcg64Mcg;
 use strum::VariantArray;
 use superblock_simulator::{FOREVER, SimulatedMonitor, SimulatedPeer, SyncSetup};
 use superblock_testkit::{
-    adversary::{Action, Adversary, AdversaryOptions, AttestationFault, DatagramFault, RelayFault, Strategy},
+    adversary::{
+        Action, Adversary, AdversaryOptions, AttestationFault, DatagramFault, Fault, RelayFault, Strategy,
+    },
     chains::{build_false_claim, build_stored_chain},
     percentile::compute_percentiles,
 };
@@ -160,6 +162,27 @@ fn seven_peers_that_withhold_the_honest_tips_data_meet_the_target() {
             (fault.to_string(), set_up_network(&vec![peer; HOSTILE_COUNT]))
         });
     assert_hostile_target(networks, 200);
+}
+
+/// The honest peers are busy, so the sync prefers the idle impostor for its data.
+#[test]
+fn an_entry_that_corrupts_its_data_on_a_busy_network_causes_no_refusal() {
+    let options = AdversaryOptions {
+        fault: Some(Fault::Delay),
+        datagram_fault: Some(DatagramFault::CorruptData),
+        ..AdversaryOptions::new(Strategy::Impostor, 2)
+    };
+    let impostor = SimulatedPeer::from_adversary(&Adversary::build(options, HONEST.view().clone()).unwrap());
+    let staller = SimulatedPeer { attestation_fault: AttestationFault::OmitAll, ..build_staller(0) };
+    let busy = SimulatedPeer::from_prover(&HONEST).add_overload_marks();
+    let mut network = set_up_network(&[vec![impostor], vec![staller; 6], vec![busy; 17]].concat());
+    network
+        .monitors
+        .iter_mut()
+        .for_each(|monitor| (monitor.faulty_keys, monitor.down_keys) = (Vec::new(), (1..7).collect()));
+    let mut tally = Tally::default();
+    tally.add_syncs("corrupt data", network, 300);
+    tally.assert_targets(0, HOSTILE_LIMIT);
 }
 
 #[test]
