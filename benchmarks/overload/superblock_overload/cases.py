@@ -159,7 +159,7 @@ def run_burst(network: Network, rate: float) -> Load:
 
 
 def record_fault(action: str, node: Node) -> None:
-    record = {"type": "fault", "time_us": time.time_ns() // 1000, "action": action, "nodes": [node.key[:64]]}
+    record = {"type": "fault", "time_us": time.time_ns() // 1000, "action": action, "nodes": [node.checked_key]}
     with open("faults.jsonl", "a") as file:
         print(json.dumps(record), file=file)
 

@@ -82,11 +82,11 @@ def run_calls(network: Network, name: str, arguments: list[str]) -> int:
         return json.loads(subprocess.run([*command, *arguments], capture_output=True).stdout)
 
     syncs = [run_call("sync")]
-    Path("payment.bin").write_text(name)
-    send = run_call("send", "--file=payment.bin")
     for _ in range(3):
         time.sleep(1)
         syncs.append(run_call("sync"))
+    Path("payment.bin").write_text(name)
+    send = run_call("send", "--file=payment.bin")
     wait_until(lambda: run_call("confirm", f"--transaction={send['id']}")["status"] == "confirmed", "a block", 60)
     confirmation = run_call("confirm", f"--transaction={send['id']}")
     sync_times = ", ".join(f"{sync['elapsed_ms']:.0f}" for sync in syncs)

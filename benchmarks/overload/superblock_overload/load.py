@@ -99,6 +99,9 @@ def check_histories(network: Network) -> int:
     ready_count = sum(node.is_ready() for node in network.honest_nodes)
     for node in network.honest_nodes:
         node.cut_power()
+    for node in network.entries:
+        path = Path(f"{node.index}.events")
+        path.write_text(path.read_text().replace(node.key[:64], node.checked_key))
     paths = [*Path().glob("*.jsonl"), *Path().glob("*.events")]
     command: list[str | Path] = [network.newest_executable, "check", "--json", "--chain=history", *paths]
     report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)

@@ -58,6 +58,8 @@ class Node:
         self.host = f"{'127.2' if is_hostile else '10.1'}.0.{index + 1}"
         self.key = run_command(network.options.node, "key", "generate", f"{index}.key").split()[-1]
         self.peer = f"{self.key}@{self.host}:7400"
+        # The checker tells nodes apart by key, so each machine keeps its own for that.
+        self.checked_key = self.key[:64]
         self.data_directory = Path(f"data-{index}")
         self.core = network.node_core
         self.arguments: list[object] = []
