@@ -1,7 +1,7 @@
 # Entries: many machines under one key, and a WebSocket
 
 **Problem.** The manual and the alerts advised a replica against an overload. A wallet must hear every machine of a drawn peer, so the replica got the whole load again.
-Browsers and networks that pass only TLS could not reach a node at all. An entry vouches for nothing, so a wallet needs only one of its machines. This entry covers the node's side.
+Browsers and networks that pass only TLS could not reach a node at all. An entry vouches for nothing, so a wallet needs only one of its machines.
 
 ## Machines that share a key
 
@@ -27,12 +27,52 @@ The wallets had the first scheduler that follows tickets, and one listed address
 | 40 | 400 | 6.8 to 10.9 | 361 | 32 | 193 |
 
 The terminated machine exited after 4.0 s. A peer's figure includes the monitors' probes.
-A monitor's load is one request for each batch, whatever the number of wallets. A peer's is not flat yet: with 40 machines it got few relay requests, because a wallet at an idle entry asks the peers directly.
-Two more costs remain on the wallet's side. After a silent machine it turned to the peers' relays, not to another machine. And it waits a timeout for that, which is the 150 ms in the p99.
+A monitor's load is one request for each batch, whatever the number of wallets. Those wallets still asked the peers directly at an idle entry, and turned to the peers after one silent machine.
 
-Not measured: the capacity by the number of entry cores.
+## Scaling
 
-## The WebSocket
+A wallet now takes its claims through a listed entry, and tries three of its machines, of different keys where it can, before the peers. The resolver already starts at a random address, so a late answer only adds machines.
+`docs/performance.md` has the capacity for 1 to 8 cores: 89% to 106% of linear at 8. One run had 84% at 4, while its host withheld 66 s of CPU time; the run with 2 s of that had 94%.
+At each capacity the peers got no packet from a phone. Nothing else had to change.
+
+- **Above the capacity** the load is not flat. An entry's full queue also drops the peers' replies to its relay, so phones ask the peers directly and draw more. One machine at 357 syncs/s, just after an overload, refused 996 of 1,811 within 10 s. That was before the signed load reports.
+- **Faults.** With 8 machines at 2,480 syncs/s, about two thirds of their capacity, one was killed and started with an empty disk, and one was paused, for 4 s each. Three runs refused none of 148,594 syncs, with a p99 of 2.4 to 3.0 s.
+  With 2 machines at their full capacity, 640 syncs/s, the same faults refused 65% in one run: the phones that turned to the peers collapsed those.
+  A development build with the signed load reports and further changes to admission then refused none of 47,868 in three runs, with a p99 of 2.3 to 4.9 s.
+- **Hostile entries.** In `scenarios/hostile-entries.toml` all 6 entries and 7 of 24 peers are hostile. All 1,033 syncs verified the honest tip, with a p99 of 2.8 s.
+- **A false violation.** The checker merged the event logs of two machines by their key, and saw one node move to a lighter tip. The benchmark now gives each log its own key.
+
+## The wallet's last carrier
+
+| decision | rejected |
+|---|---|
+| The WebSocket hello has its own timer: 900 ms of silence, or at once if the state remembers it. | A position in the order of candidates. By the hedge schedule, a returning phone would reach it after 4.5 s behind three entry machines. |
+| A wallet that remembers it also sends one hello by TCP, which outlives the admission. | Only the usual search, which ends at the admission. A near entry would win each race, and be remembered for ever. |
+| A call that lasts greets up to three machines, and keeps a rejected one while it has no other. | The usual rejection after one late reply, which would end the only carrier. |
+| Entries take sends and prove payments, but their denials never give `not_found`. Without monitors, a list must have a version that most relayed claims do not exceed. | An entry's word for either. |
+| TLS accepts any certificate, and resumes no session. Noise proves the key, and a WebSocket's silence times no peer out. | Bundled roots age with the app, and fail with a wrong clock or an inspecting firewall. Android's verifier needs a Java context. Neither would protect anything that plain TCP does not expose. |
+| A connection may read 64 KiB beyond twice its payload. | No limit: endless pings would hold the wallet's thread, unseen by its budget. |
+
+The alternatives were not built. Behind nginx at 100 ms, with nftables dropping or rejecting the rest, and with or without monitors:
+
+| call | ms |
+|---|---|
+| first sync | 1,647 to 1,681 |
+| later sync | 626 to 765 |
+| later sync with a pending send, which needs a second connection | 1,364 to 1,377 |
+| send | 721 to 747 |
+| confirmation | 1,236 to 1,367 |
+| first sync through SOCKS5, rejecting or dropping | 3,090 to 5,170, 6,666 |
+
+A proxy's wait is long because a Tor circuit takes seconds, and each needless WebSocket would cost another.
+
+**A wrong guess.** The entry was expected to serve any audit against a fork. But only a fork's claimants can show where it begins, so an unreachable one is like a staller: without the monitors' marks, the sync refuses.
+An entry that forwards rounds to a claimant would end that, and was not built.
+
+**Costs.** The stripped library for x86-64 Linux grew from 5.87 to 7.50 MB, or from 2.53 to 3.31 MB with gzip. That includes a few unrelated commits after b96322fa.
+`ring` needs a C compiler, so `cross-build` installs clang. Each poll is a new TLS connection.
+
+## The node's WebSocket
 
 - **One path.** The connection's code is generic over its stream. The public listener shares the connection table and the scheduler, and `tungstenite` does the framing. It lacks only the kernel's flood filter, which would drop a proxy's connections.
 - **The upgrade.** `hyper` answers one request and returns the socket, so no second task escapes the table's eviction. The first version ran that request outside the scheduler, where slow headers from one source had no limit on their share. Now only a trusted proxy's does: its wallets would otherwise count as one source.

@@ -77,9 +77,9 @@ def set_firewall(hook: str, verdict: str) -> None:
 def run_calls(network: Network, name: str, arguments: list[str]) -> int:
     """Prints the times of one new wallet's calls, and returns the number of those that failed."""
 
-    def run_call(*words: str) -> Any:
+    def run_call(*words: str) -> dict[str, Any]:
         command = [str(network.options.wallet), *words, "--json", "--network=network.toml", f"--state={name}.state"]
-        return json.loads(subprocess.run([*command, *arguments], capture_output=True).stdout)
+        return dict(json.loads(subprocess.run([*command, *arguments], capture_output=True).stdout))
 
     syncs = [run_call("sync")]
     for _ in range(3):
