@@ -25,6 +25,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [backup](backup.md) | Backup and restore as commands | |
 | [baseline](baseline.md) | The baseline | |
 | [bindings](bindings.md) | Asynchronous calls and packages | |
+| [browser](browser.md) | One wallet for operating systems and browsers | |
 | [captive-portals](captive-portals.md) | Naming a captive portal | |
 | [catch-up](catch-up.md) | Catching up | [range-table](range-table.md) |
 | [chain-length](chain-length.md) | Costs that grew with the chain | |

@@ -57,7 +57,9 @@ impl<'a> ReorgCheck<'a> {
 }
 
 impl QueryHandler for ReorgCheck<'_> {
-    const TIMEOUT: Duration = QUERY_TIMEOUT;
+    fn get_timeout(&self) -> Duration {
+        QUERY_TIMEOUT
+    }
 
     fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { response, .. }: Answer) {
         if let Response::Ancestry(Some(ancestry)) = response

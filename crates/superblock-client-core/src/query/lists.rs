@@ -228,8 +228,13 @@ impl<'a> ListUpdate<'a> {
 }
 
 impl QueryHandler for ListUpdate<'_> {
-    const TIMEOUT: Duration = SHORT_QUERY_TIMEOUT;
-    const ALLOWANCE: Allowance = Allowance::PeerList;
+    fn get_timeout(&self) -> Duration {
+        SHORT_QUERY_TIMEOUT
+    }
+
+    fn get_allowance(&self) -> Allowance {
+        Allowance::PeerList
+    }
 
     fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { peer, response, .. }: Answer) {
         match (self.step, response) {

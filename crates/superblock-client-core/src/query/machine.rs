@@ -17,9 +17,11 @@ use crate::{
 /// The subject of the queries.
 pub trait QueryHandler {
     /// The time for one round of requests, reconnects included, while the link is idle.
-    const TIMEOUT: Duration;
+    fn get_timeout(&self) -> Duration;
     /// The part of the call's budget that the queries use.
-    const ALLOWANCE: Allowance = Allowance::Queries;
+    fn get_allowance(&self) -> Allowance {
+        Allowance::Queries
+    }
 
     /// Returns the first choices for an entry, if a call without a sync needs one.
     fn list_entry_peers(&self) -> Option<Vec<usize>> {
@@ -64,9 +66,9 @@ pub struct QueryOutcome {
 }
 
 /// Runs a [`QueryHandler`].
-pub struct QueryMachine<'a, H> {
+pub struct QueryMachine<'a> {
     exchanges: Exchanges,
-    handler: &'a mut H,
+    handler: &'a mut (dyn QueryHandler + Send + Sync),
     sync: Option<&'a mut SyncMachine>,
     /// The timeouts since a suspension, the deadline or the end of the budget was noticed.
     drain_timeout_count: u8,
@@ -78,14 +80,14 @@ pub struct QueryMachine<'a, H> {
     on_wait: &'a (dyn Fn(Duration) + Sync),
 }
 
-impl<'a, H: QueryHandler> QueryMachine<'a, H> {
+impl<'a> QueryMachine<'a> {
     /// Starts the queries of `handler`. The finished `sync` of the same candidates gets every claim that arrives, and the
     /// machines of each name that resolves.
     ///
     /// `on_wait` gets the length of each wait for admission, at its start.
     pub fn new(
         setup: QuerySetup,
-        handler: &'a mut H,
+        handler: &'a mut (dyn QueryHandler + Send + Sync),
         mut sync: Option<&'a mut SyncMachine>,
         on_wait: &'a (dyn Fn(Duration) + Sync),
     ) -> Self {
@@ -98,8 +100,8 @@ impl<'a, H: QueryHandler> QueryMachine<'a, H> {
             None => Duration::ZERO,
         };
         let claim_nonce = sync.as_mut().and_then(|sync| sync.create_query_nonce());
-        let mut exchanges = Exchanges::new(setup, H::ALLOWANCE, claim_nonce, minimum_timeout);
-        exchanges.set_timeout(H::TIMEOUT);
+        let mut exchanges = Exchanges::new(setup, handler.get_allowance(), claim_nonce, minimum_timeout);
+        exchanges.set_timeout(handler.get_timeout());
         let mut machine = Self {
             entry_step: entry_peers.map(|order| EntryStep::new(&mut exchanges, order)),
             exchanges,
@@ -182,7 +184,7 @@ impl<'a, H: QueryHandler> QueryMachine<'a, H> {
     }
 }
 
-impl<H: QueryHandler> StateMachine for QueryMachine<'_, H> {
+impl StateMachine for QueryMachine<'_> {
     type Outcome = Result<QueryOutcome, Suspended>;
 
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {

@@ -197,7 +197,9 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
 
 impl<F: FnMut(&[Hash]) -> UploadPermission> QueryHandler for OfferRun<'_, F> {
     /// Allows three round trips of 2 s.
-    const TIMEOUT: Duration = Duration::from_secs(6);
+    fn get_timeout(&self) -> Duration {
+        Duration::from_secs(6)
+    }
 
     fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { peer, response, .. }: Answer) {
         let expected_id = self.offer.ids[self.offer.receipts.get(&peer).map_or(0, Vec::len)];

@@ -70,8 +70,13 @@ impl Poll {
 }
 
 impl QueryHandler for Poll {
-    const TIMEOUT: Duration = SHORT_QUERY_TIMEOUT;
-    const ALLOWANCE: Allowance = Allowance::Poll;
+    fn get_timeout(&self) -> Duration {
+        SHORT_QUERY_TIMEOUT
+    }
+
+    fn get_allowance(&self) -> Allowance {
+        Allowance::Poll
+    }
 
     fn handle_answer(&mut self, _: &mut Exchanges, _: Answer) {}
 

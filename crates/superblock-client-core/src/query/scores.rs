@@ -54,7 +54,9 @@ impl<'a> ScoreFetch<'a> {
 }
 
 impl QueryHandler for ScoreFetch<'_> {
-    const TIMEOUT: Duration = SHORT_QUERY_TIMEOUT;
+    fn get_timeout(&self) -> Duration {
+        SHORT_QUERY_TIMEOUT
+    }
 
     fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { peer, claim, response, .. }: Answer) {
         let rival @ (tip, fork_point) = self.rivals[peer];

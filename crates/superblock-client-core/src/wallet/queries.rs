@@ -88,7 +88,7 @@ impl<'a, P: Platform> Queries<'a, P> {
 
     pub(super) async fn run_handler(
         &mut self,
-        handler: &mut impl QueryHandler,
+        handler: &mut (dyn QueryHandler + Send + Sync),
     ) -> Result<QueryOutcome, Suspended> {
         let start = self.client.get_time();
         let setup = QuerySetup {

@@ -79,7 +79,7 @@ impl<P: Platform> Wallet<P> {
                 if write_end.is_set() { self.check_upload(ids) } else { UploadPermission::Pending }
             };
             let delivery = async {
-                self.deliver_offer(&mut offer, request_permission, &mut report, start, timeout).await;
+                self.deliver_offer(&mut offer, &request_permission, &mut report, start, timeout).await;
                 delivery_end.set();
                 offer.is_transmitted
             };
@@ -98,7 +98,7 @@ impl<P: Platform> Wallet<P> {
         } else {
             let write_result = self.update_sends(deadline, store).await.flatten();
             if self.stage_update(|ledger| ledger.sends.find_send(id).is_some()) {
-                self.deliver_offer(&mut offer, |ids| self.check_upload(ids), &mut report, start, timeout)
+                self.deliver_offer(&mut offer, &|ids| self.check_upload(ids), &mut report, start, timeout)
                     .await;
             }
             Some(write_result)
@@ -137,7 +137,7 @@ impl<P: Platform> Wallet<P> {
     async fn deliver_offer(
         &self,
         offer: &mut Offer,
-        mut request_permission: impl FnMut(&[Hash]) -> UploadPermission,
+        request_permission: &(dyn Fn(&[Hash]) -> UploadPermission + Sync),
         report: &mut SendReport,
         start: Duration,
         timeout: Duration,
@@ -175,7 +175,7 @@ impl<P: Platform> Wallet<P> {
                 }
             };
             let run_offer = async {
-                let mut run = OfferRun::new(offer, &peers, &mut request_permission);
+                let mut run = OfferRun::new(offer, &peers, request_permission);
                 queries.run_handler(&mut run).await.map(|outcome| outcome.retry_after)
             };
             let abort_offer = async {

@@ -19,6 +19,8 @@ use crate::{
 /// A write fails if so many others overtake it.
 const MAXIMUM_CONFLICT_COUNT: usize = 10_000;
 
+type Update<'a> = dyn Fn(&mut State, &mut SendLedger) + Send + 'a;
+
 pub(crate) enum FileContents {
     Missing,
     /// With the description.
@@ -48,6 +50,10 @@ struct Loaded {
     corruption: Option<String>,
 }
 
+fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 impl Memory {
     fn new(path: &Path, consensus: &Consensus) -> Self {
         let storage_name = format!("state file {}", path.display());
@@ -66,7 +72,7 @@ impl<S: Storage> Store<S> {
             let memory = parent.try_lock().map(|memory| memory.clone());
             Mutex::new(memory.unwrap_or_else(|_| Memory::new(self.storage.get_path(), &self.consensus)))
         });
-        memory.lock().unwrap_or_else(PoisonError::into_inner)
+        lock_mutex(memory)
     }
 
     fn create_access_error(&self, cause: io::Error) -> ClientError {
@@ -155,13 +161,16 @@ impl<S: Storage> Store<S> {
         check_deadline: DeadlineCheck,
         update: impl Fn(&mut State, &mut SendLedger) -> R + Send + 'static,
     ) -> Result<R, ClientError> {
-        let (store, check) = (self.clone(), check_deadline.clone());
-        let write = async move || store.update_contents(check, update).await;
-        self.storage
+        let result = Arc::new(Mutex::new(None));
+        let (store, check, slot) = (self.clone(), check_deadline.clone(), result.clone());
+        let update: Box<Update<'_>> =
+            Box::new(move |state, ledger| *lock_mutex(&slot) = Some(update(state, ledger)));
+        let write = self
+            .storage
             .clone()
-            .run_write(check_deadline, write)
-            .await
-            .map_err(|cause| self.create_access_error(cause))?
+            .run_write(check_deadline, async move || store.update_contents(check, &update).await);
+        write.await.map_err(|cause| self.create_access_error(cause))??;
+        Ok(lock_mutex(&result).take().expect("the write has applied the update"))
     }
 
     /// Runs [`Self::update_contents`] by [`Storage::run_write_now`].
@@ -173,17 +182,17 @@ impl<S: Storage> Store<S> {
         let (store, check) = (self.clone(), check_deadline.clone());
         self.storage
             .clone()
-            .run_write_now(check_deadline, async move || _ = store.update_contents(check, update).await);
+            .run_write_now(check_deadline, async move || _ = store.update_contents(check, &update).await);
     }
 
     /// Applies the unsaved changes and `update` to the current contents, so that no process can undo another's change.
     /// After an error, later reads show the update if the storage has it.
     #[expect(clippy::await_holding_lock, reason = "the guard is dropped before the await")]
-    async fn update_contents<R>(
+    async fn update_contents(
         &self,
         check_deadline: DeadlineCheck,
-        update: impl Fn(&mut State, &mut SendLedger) -> R,
-    ) -> Result<R, ClientError> {
+        update: &Update<'_>,
+    ) -> Result<(), ClientError> {
         let create_error = |cause| self.create_access_error(cause);
         for _ in 0..MAXIMUM_CONFLICT_COUNT {
             let mut memory = self.lock_memory();
@@ -191,7 +200,7 @@ impl<S: Storage> Store<S> {
             if let Some(corrupt_bytes) = corruption.and(old_bytes.as_ref()) {
                 self.storage.back_up_corruption(corrupt_bytes).map_err(create_error)?;
             }
-            let (snapshot, result) = memory.tracker.prepare_write(&update);
+            let (snapshot, ()) = memory.tracker.prepare_write(update);
             let (expected, bytes) = (old_bytes.as_deref(), snapshot.get_bytes());
             let is_stored = expected == Some(bytes) || {
                 // A blocking storage is ready at once, so no other thread loads the new bytes before `finish_write`.
@@ -208,7 +217,7 @@ impl<S: Storage> Store<S> {
             };
             if is_stored {
                 memory.tracker.finish_write(snapshot);
-                return Ok(result);
+                return Ok(());
             }
             check_deadline().map_err(create_error)?;
         }
@@ -230,7 +239,7 @@ pub async fn import_chain(
             (state.chain, ledger.tip_notice) = (Some(chain.clone()), None);
         }
     };
-    Store::new(storage, consensus.clone(), None).update_contents(Arc::new(|| Ok(())), replace_chain).await
+    Store::new(storage, consensus.clone(), None).update_contents(Arc::new(|| Ok(())), &replace_chain).await
 }
 
 #[cfg(test)]
@@ -309,7 +318,7 @@ mod tests {
     fn update_that_is_staged_during_an_asynchronous_swap_remains_unsaved() {
         let store = create_store();
         store.stage_update(|ledger| ledger.state_recovery = Some("before".into()));
-        let mut write = pin!(store.update_contents(Arc::new(|| Ok(())), |_, _| ()));
+        let mut write = pin!(store.update_contents(Arc::new(|| Ok(())), &|_, _| ()));
         assert!(block_on(poll_once(&mut write)).is_none());
         store.stage_update(|ledger| ledger.state_recovery = None);
         block_on(write).unwrap();

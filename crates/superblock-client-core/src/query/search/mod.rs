@@ -159,7 +159,9 @@ impl<'a> Search<'a> {
 }
 
 impl QueryHandler for Search<'_> {
-    const TIMEOUT: Duration = QUERY_TIMEOUT;
+    fn get_timeout(&self) -> Duration {
+        QUERY_TIMEOUT
+    }
 
     /// Only a proof that verifies counts, and a denial ends nothing.
     fn handle_answer(

@@ -75,6 +75,8 @@ pub enum NetworkFailure {
     CaptivePortal,
     #[error("the proxy is not running or opens no connection")]
     ProxyUnreachable,
+    #[error("no entry has answered, and a browser can reach no other node")]
+    NoEntry,
 }
 
 impl NetworkFailure {
@@ -84,6 +86,7 @@ impl NetworkFailure {
             Self::NoNetwork => "no_network",
             Self::CaptivePortal => "captive_portal",
             Self::ProxyUnreachable => "proxy_unreachable",
+            Self::NoEntry => "no_entry",
         }
     }
 }

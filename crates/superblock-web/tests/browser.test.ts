@@ -1,0 +1,228 @@
+import assert from "node:assert/strict";
+import { type TestContext, after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import { startChromium } from "./chromium.js";
+import { BROKEN_ENTRIES, HOSTILE_COUNT, MARKUP, forwardSocket, startDevnet, startEntry, waitUntil } from "./network.js";
+
+const [devnet, browser] = await Promise.all([startDevnet(), startChromium()]);
+const entryNode = devnet.listNodes("entry")[0]!;
+after(() => Promise.all([devnet.stop(), browser.stop()]));
+
+async function createProfile(context: TestContext) {
+  const profile = await browser.createProfile();
+  context.after(() => profile.context.close());
+  return profile;
+}
+
+/** Returns an honest entry whose replies wait while `isHolding` is set. */
+async function startHoldingEntry(context: TestContext) {
+  const state = { isHolding: true, heldCount: 0 };
+  const entry = await startEntry(entryNode, (socket) =>
+    forwardSocket(socket, entryNode, async (bytes) => {
+      state.heldCount += Number(state.isHolding);
+      await waitUntil("the test releases the reply", () => !state.isHolding);
+      return bytes;
+    }),
+  );
+  context.after(() => {
+    state.isHolding = false;
+    entry.stop();
+  });
+  return { state, networkText: devnet.replaceEntries(entry.address) };
+}
+
+function waitForText(page: Page, selector: string, pattern: RegExp): Promise<void> {
+  return page.locator(selector).filter({ hasText: pattern }).waitFor();
+}
+
+function sendText(page: Page, text: string) {
+  return page.evaluate((value) => client.send(new TextEncoder().encode(value), { isFirstAttempt: true }), text);
+}
+
+function countStarts(page: Page): Promise<number> {
+  return page.evaluate(() => progress.filter((event) => event.phase === "connecting").length);
+}
+
+test("the example shows progress, rejects the fork, confirms a payment and resumes after a reload", async (context) => {
+  const { state, networkText } = await startHoldingEntry(context);
+  const page = await (await createProfile(context)).openExample(networkText);
+  await waitForText(page, "#progress", /^connecting: 0 peers/);
+  assert.equal(await page.textContent("#hash"), "");
+  state.isHolding = false;
+  await waitForText(page, "#status", /^Verified$/);
+  await waitForText(page, "#peers", new RegExp(`${HOSTILE_COUNT} excluded`));
+  assert.ok(Number((await page.textContent("#height"))?.replaceAll(",", "")) >= 20_000);
+
+  await page.getByLabel("Transaction").fill("pay 5 to Alice");
+  await page.getByRole("button", { name: "Send" }).click();
+  await waitForText(page, "#sends", /confirmed/);
+  if (process.env["SCREENSHOT_PATH"]) {
+    await page.screenshot({ path: process.env["SCREENSHOT_PATH"] });
+  }
+
+  const id = await page.textContent("#sends td");
+  state.isHolding = true;
+  await page.reload();
+  await waitForText(page, "#status", /^Stored tip/);
+  await waitForText(page, "#sends", new RegExp(`${id}confirmed`));
+  assert.match((await page.textContent("#hash")) ?? "", /^[0-9a-f]{64}$/);
+  state.isHolding = false;
+  await waitForText(page, "#status", /^Verified$/);
+  assert.equal(await page.textContent("#error"), "");
+});
+
+test("a new page syncs from the stored tip", async (context) => {
+  const profile = await createProfile(context);
+  const syncInNewPage = async () => {
+    const page = await profile.openBlankPage(devnet.networkText);
+    return devnet.expectHonestTip(await page.evaluate(() => client.sync()));
+  };
+  const [first, second] = [await syncInNewPage(), await syncInNewPage()];
+  assert.deepEqual([first.previousTip, second.previousTip], [null, first.tip]);
+  assert.ok(second.headerCount < first.headerCount, `${second.headerCount} headers after ${first.headerCount}`);
+});
+
+test("two tabs lose no send, and see each other's tips and withdrawals", async (context) => {
+  const profile = await createProfile(context);
+  const pages = [
+    await profile.openBlankPage(devnet.networkText),
+    await profile.openBlankPage(devnet.networkText),
+  ] as const;
+  const sends = pages.flatMap((page, tab) =>
+    [0, 1, 2, 3, 4].map((index) => sendText(page, `tab ${tab} pays ${index}`)),
+  );
+  const syncs = pages.map((page) => page.evaluate(() => client.sync()).then(devnet.expectHonestTip));
+  const [results, tips] = await Promise.all([Promise.all(sends), Promise.all(syncs)]);
+  assert.deepEqual(
+    [...results, ...tips].filter((result) => result.saveError ?? result.stateRecovery),
+    [],
+  );
+  for (const page of pages) {
+    const stored = await page.evaluate(() => client.listSends());
+    assert.deepEqual(stored.map((send) => send.id).sort(), results.map((result) => result.id).sort());
+    const storedTip = await page.evaluate(() => client.getStoredTip());
+    assert.equal(storedTip?.tip.height, Math.max(...tips.map(({ tip }) => tip.height)));
+  }
+
+  await pages[0].evaluate((id) => client.withdrawSend(id), results[0]!.id);
+  const repeat = await pages[1].evaluate(() => client.send(new TextEncoder().encode("tab 0 pays 0")));
+  assert.deepEqual([repeat.isWithdrawn, repeat.askedPeerCount], [true, 0]);
+  await pages[1].evaluate(() => client.resumeSend(new TextEncoder().encode("tab 0 pays 0")));
+  assert.equal((await pages[0].evaluate(() => client.listSends())).length, results.length);
+});
+
+test("concurrent swaps of two tabs in IndexedDB are atomic", async (context) => {
+  const profile = await createProfile(context);
+  const pages = await Promise.all([0, 1].map(() => profile.openBlankPage(devnet.networkText)));
+  const incrementLength = async () => {
+    const storage = new library.IndexedDbStorage("counter");
+    for (let storedCount = 0; storedCount < 25;) {
+      const bytes = await storage.load();
+      storedCount += Number(await storage.compareAndSwap(bytes, new Uint8Array((bytes?.length ?? 0) + 1)));
+    }
+    return (await storage.load())?.length ?? 0;
+  };
+  const lengths = await Promise.all([...pages, ...pages].map((page) => page.evaluate(incrementLength)));
+  assert.equal(Math.max(...lengths), 100);
+});
+
+test("a corrupt state is reported, kept and replaced", async (context) => {
+  const page = await (await createProfile(context)).openBlankPage(devnet.networkText);
+  const key = /^genesis_hash = "(\w+)"/m.exec(devnet.networkText)![1]!;
+  await page.evaluate((name) => new library.IndexedDbStorage(name).compareAndSwap(undefined, new Uint8Array(99)), key);
+  await assert.rejects(
+    page.evaluate(() => client.getStoredTip()),
+    /indexeddb:superblock\/\w+ is corrupt/,
+  );
+  const result = await devnet.expectHonestTip(await page.evaluate(() => client.sync()));
+  assert.match(result.stateRecovery ?? "", /was corrupt/);
+  assert.deepEqual((await page.evaluate(() => client.getStoredTip()))?.tip, result.tip);
+  assert.equal(
+    await page.evaluate(async (name) => (await new library.IndexedDbStorage(`${name}.corrupt`).load())?.length, key),
+    99,
+  );
+});
+
+test("a tab that is frozen for longer than the timeout starts its sync again", async (context) => {
+  const { state, networkText } = await startHoldingEntry(context);
+  const page = await (await createProfile(context)).openBlankPage(networkText);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Debugger.enable");
+  const result = page.evaluate(() => client.sync({ timeoutMs: 6000 }));
+  await waitUntil("the entry replies", () => state.heldCount);
+  await Promise.all([
+    new Promise((resolve) => session.once("Debugger.paused", resolve)),
+    session.send("Debugger.pause"),
+  ]);
+  state.isHolding = false;
+  await sleep(7000);
+  await session.send("Debugger.resume");
+  await devnet.expectHonestTip(await result);
+  assert.equal(await countStarts(page), 2);
+});
+
+test("a system sleep that stops performance.now starts the sync again", async (context) => {
+  const { state, networkText } = await startHoldingEntry(context);
+  const page = await (await createProfile(context)).openBlankPage(networkText);
+  const result = page.evaluate(() => client.sync());
+  await waitUntil("the entry replies", () => state.heldCount);
+  await page.evaluate(() => {
+    const getTime = Date.now;
+    Date.now = () => getTime() + 60_000;
+  });
+  state.isHolding = false;
+  await devnet.expectHonestTip(await result);
+  assert.equal(await countStarts(page), 2);
+});
+
+test("a tab with throttled timers counts no silence against its entry, and still verifies", async (context) => {
+  const { state, networkText } = await startHoldingEntry(context);
+  const page = await (await createProfile(context)).openBlankPage(networkText);
+  await page.evaluate(() => {
+    const setTimer = window.setTimeout;
+    window.setTimeout = ((callback: () => void, delayMs: number) =>
+      setTimer(callback, Math.max(delayMs, 1000))) as typeof setTimeout;
+  });
+  const result = page.evaluate(() => client.sync());
+  await waitUntil("the entry replies", () => state.heldCount);
+  await sleep(5000);
+  assert.equal(state.heldCount, 1, "a hello was repeated");
+  state.isHolding = false;
+  await devnet.expectHonestTip(await result);
+  assert.equal(await countStarts(page), 1);
+});
+
+test("an offline browser says so", async (context) => {
+  const entry = await startEntry(entryNode, () => {});
+  context.after(entry.stop);
+  const profile = await createProfile(context);
+  const page = await profile.openBlankPage(devnet.replaceEntries(entry.address));
+  await profile.context.setOffline(true);
+  const result = await page.evaluate(() => client.sync({ timeoutMs: 1000 }));
+  assert.deepEqual([result.status, result.networkFailure], ["undecided", "no_network"]);
+});
+
+for (const [name, handleSocket] of Object.entries(BROKEN_ENTRIES)) {
+  test(`the entry "${name}" gives no tip in Chromium`, async (context) => {
+    const entry = await startEntry(entryNode, handleSocket);
+    context.after(entry.stop);
+    const page = await (await createProfile(context)).openBlankPage(devnet.replaceEntries(entry.address));
+    const result = await page.evaluate(() => client.sync({ timeoutMs: 1000 }));
+    assert.deepEqual(
+      [result.status, result.tip, await page.evaluate(() => client.getStoredTip())],
+      ["undecided", null, null],
+    );
+    assert.ok(!JSON.stringify(result).includes("<img"), JSON.stringify(result));
+  });
+}
+
+test("text from the network stays text in the example", async (context) => {
+  const page = await (await createProfile(context)).openExample(devnet.replaceEntries(MARKUP));
+  await waitForText(page, "#status", /^Stopped$/);
+  assert.ok((await page.textContent("#error"))?.includes(MARKUP), `${await page.textContent("#error")}`);
+  assert.deepEqual(
+    [await page.locator("img").count(), await page.evaluate(() => "isInjected" in globalThis)],
+    [0, false],
+  );
+});

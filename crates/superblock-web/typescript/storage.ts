@@ -1,0 +1,67 @@
+/** One byte string that several tabs or processes may share. */
+export interface StateStorage {
+  /** Names it in errors. */
+  readonly name: string;
+  /** Returns `undefined` if nothing is stored. */
+  load(): Promise<Uint8Array | undefined>;
+  /** Stores `bytes` atomically and durably if the storage has `expected`, and returns whether it did. */
+  compareAndSwap(expected: Uint8Array | undefined, bytes: Uint8Array): Promise<boolean>;
+  /** Keeps a copy of a corrupt state, which the next swap replaces. */
+  backUpCorruption(bytes: Uint8Array): Promise<void>;
+}
+
+const DATABASE_NAME = "superblock";
+const STORE_NAME = "states";
+
+function hasBytes(value: unknown, expected: Uint8Array | undefined): boolean {
+  if (!(value instanceof Uint8Array) || expected === undefined) {
+    return value === expected;
+  }
+  return value.length === expected.length && value.every((byte, index) => byte === expected[index]);
+}
+
+/** The record `key` of the object store `states` in the origin's IndexedDB database `superblock`. */
+export class IndexedDbStorage implements StateStorage {
+  readonly name: string;
+  readonly #key: string;
+
+  constructor(key: string) {
+    this.name = `indexeddb:${DATABASE_NAME}/${key}`;
+    this.#key = key;
+  }
+
+  async load(): Promise<Uint8Array | undefined> {
+    return (await this.#runTransaction("readonly", (store) => store.get(this.#key))).result;
+  }
+
+  async compareAndSwap(expected: Uint8Array | undefined, bytes: Uint8Array): Promise<boolean> {
+    const request = await this.#runTransaction("readwrite", (store) => {
+      const read = store.get(this.#key);
+      read.addEventListener("success", () => hasBytes(read.result, expected) && store.put(bytes, this.#key));
+      return read;
+    });
+    return hasBytes(request.result, expected);
+  }
+
+  async backUpCorruption(bytes: Uint8Array): Promise<void> {
+    await this.#runTransaction("readwrite", (store) => store.put(bytes, `${this.#key}.corrupt`));
+  }
+
+  /** Resolves after the commit. No connection stays open, so none blocks a deletion or outlives the site's data. */
+  #runTransaction(mode: IDBTransactionMode, start: (store: IDBObjectStore) => IDBRequest): Promise<IDBRequest> {
+    const opening = new Promise<IDBDatabase>((resolve, reject) => {
+      const request = indexedDB.open(DATABASE_NAME, 1);
+      request.addEventListener("upgradeneeded", () => request.result.createObjectStore(STORE_NAME));
+      request.addEventListener("success", () => resolve(request.result));
+      request.addEventListener("error", () => reject(request.error));
+    });
+    return opening.then((database) =>
+      new Promise<IDBRequest>((resolve, reject) => {
+        const transaction = database.transaction(STORE_NAME, mode, { durability: "strict" });
+        const request = start(transaction.objectStore(STORE_NAME));
+        transaction.addEventListener("complete", () => resolve(request));
+        transaction.addEventListener("abort", () => reject(transaction.error));
+      }).finally(() => database.close()),
+    );
+  }
+}
