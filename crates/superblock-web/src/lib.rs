@@ -133,7 +133,7 @@ impl Client {
 
 #[wasm_bindgen]
 impl Client {
-    /// `create_storage` takes the genesis hash, and returns a [`StateStorage`], or nothing for a state in memory.
+    /// `create_storage` takes the genesis hash, and returns a `StateStorage`, or nothing for a state in memory.
     pub async fn open(
         network_text: String,
         create_storage: Function,
