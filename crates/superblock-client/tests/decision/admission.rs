@@ -214,6 +214,26 @@ fn a_lured_sync_falls_back_on_its_ticket() {
     }
 }
 
+/// The honest peers are too overloaded to answer. Each further packet would keep them so.
+#[test]
+fn a_lured_sync_asks_each_silent_peer_for_its_claim_at_most_once() {
+    let lure = SimulatedPeer { relay_fault: RelayFault::OmitAll, ..SimulatedPeer::from_prover(&LIGHTER) };
+    let peers = [vec![lure; 3], vec![start_late(&HONEST, to_duration(7000)); 7]].concat();
+    for (setup, seed) in set_up_both_clients(peers).iter().cycle().zip(0..40) {
+        let mut setup = SyncSetup { seed, ..setup.clone() };
+        setup.options.has_used_datagrams = true;
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        let counts = Vec::from_iter(record.peers[3..].iter().map(|peer| {
+            let early_datagrams = peer.datagrams.iter().filter(|(time, _)| *time < to_duration(7000));
+            early_datagrams.filter(|(_, request)| matches!(request, DatagramRequest::Claim { .. })).count()
+        }));
+        assert!(counts.iter().all(|count| *count <= 1), "seed {seed}: {counts:?}");
+        // A returning phone asks none of the replacements directly.
+        assert!(setup.stored.is_none() || counts[5..] == [0, 0], "seed {seed}: {counts:?}");
+    }
+}
+
 #[test]
 fn a_staller_behind_tickets_is_named_and_complained_about() {
     let false_claim = build_false_claim(&HONEST, 3000, 2.0);

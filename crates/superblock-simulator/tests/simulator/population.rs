@@ -49,26 +49,18 @@ fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
 }
 
 /// Each `phase` is a load of a network that carries the target of about 20,000 syncs a second. The model carries 12,000.
+/// `floors` has a lower bound for each share of [`run_scaled_phase`], which holds even if the target is missed.
 fn assert_target_load_is_served(
     case: PopulationCase,
     phase: (u32, u32),
     floors: (f64, f64),
     target_load_share: f64,
 ) {
-    assert_target_shares(assert_floors(case, phase, floors), target_load_share);
-}
-
-/// Returns the result of [`run_scaled_phase`]. `floors` has a lower bound for each share, which holds although the target is missed.
-fn assert_floors(case: PopulationCase, phase: (u32, u32), floors: (f64, f64)) -> (f64, f64) {
     let shares @ (load_share, verified_share) = run_scaled_phase(case, phase, true, 200);
     assert!(
         load_share >= floors.0 && verified_share >= floors.1,
         "shares {shares:?} are below the floors {floors:?}"
     );
-    shares
-}
-
-fn assert_target_shares(shares @ (load_share, verified_share): (f64, f64), target_load_share: f64) {
     assert!(
         load_share >= target_load_share && verified_share == 1.0,
         "C7a: the model does not carry its target load: {shares:?}"
@@ -78,15 +70,12 @@ fn assert_target_shares(shares @ (load_share, verified_share): (f64, f64), targe
 #[test]
 #[should_panic(expected = "C7a: ")]
 fn an_overload_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::Overload, (30_000, 10), (0.0, 0.75), 0.6);
+    assert_target_load_is_served(PopulationCase::Overload, (30_000, 10), (0.0, 0.99), 0.6);
 }
 
 #[test]
-#[should_panic(expected = "L8: ")]
 fn a_burst_at_the_target_capacity_causes_no_collapse() {
-    let shares = assert_floors(PopulationCase::Burst, (100_000, 2), (0.0, 0.8));
-    assert!(shares.1 >= 0.99, "L8: the verified share of {shares:?} is below that of release 0.4.0");
-    assert_target_shares(shares, 0.0);
+    assert_target_load_is_served(PopulationCase::Burst, (100_000, 2), (0.0, 0.99), 0.0);
 }
 
 #[test]
@@ -95,19 +84,15 @@ fn power_loss_at_the_target_capacity_causes_no_collapse() {
 }
 
 #[test]
-#[should_panic(expected = "L8: ")]
+#[should_panic(expected = "C7a: ")]
 fn a_fork_at_the_target_capacity_causes_no_collapse() {
-    let shares = assert_floors(PopulationCase::Fork, (5000, 15), (0.27, 0.99));
-    assert!(shares.0 >= 0.4, "L8: the load share of {shares:?} is below that of release 0.4.0");
-    assert_target_shares(shares, 0.6);
+    assert_target_load_is_served(PopulationCase::Fork, (5000, 15), (0.4, 0.99), 0.6);
 }
 
 #[test]
-#[should_panic(expected = "L8: ")]
+#[should_panic(expected = "C7a: ")]
 fn a_hostile_source_at_the_target_capacity_causes_no_collapse() {
-    let shares = assert_floors(PopulationCase::HostileSources, (14_000, 10), (0.0, 0.45));
-    assert!(shares.1 >= 0.93, "L8: the verified share of {shares:?} is below that of release 0.4.0");
-    assert_target_shares(shares, 0.6);
+    assert_target_load_is_served(PopulationCase::HostileSources, (14_000, 10), (0.0, 0.93), 0.6);
 }
 
 fn run_overload_during_fork() -> PopulationReport {
@@ -123,27 +108,15 @@ fn run_overload_during_fork() -> PopulationReport {
 }
 
 #[test]
-#[should_panic(expected = "L8: ")]
 fn phones_that_meet_an_overload_during_a_fork_send_few_requests() {
     let report = run_overload_during_fork();
-    for (row, request_ceiling) in report.rows.iter().zip([60.0, 47.0]) {
-        assert!(!row.is_violation() && row.requests_per_sync < request_ceiling, "{report}");
-    }
     for (row, request_limit) in report.rows.iter().zip([33.0, 24.0]) {
-        assert!(
-            !row.is_violation() && row.requests_per_sync < request_limit,
-            "L8: phones in an overload send too many requests\n{report}"
-        );
+        assert!(!row.is_violation() && row.requests_per_sync < request_limit, "{report}");
     }
 }
 
 #[test]
-#[should_panic(expected = "L8: ")]
 fn phones_that_meet_an_overload_during_a_fork_make_few_connects() {
     let report = run_overload_during_fork();
-    assert!(report.rows.iter().all(|row| row.connections_per_sync < 1.4), "{report}");
-    for row in report.rows {
-        let connect_count = row.connections_per_sync;
-        assert!(connect_count < 0.4, "L8: phones in an overload make too many connects: {connect_count}");
-    }
+    assert!(report.rows.iter().all(|row| row.connections_per_sync < 0.4), "{report}");
 }
