@@ -96,9 +96,6 @@ Of the retries after `retry_after_ms`, 88% verified. Most `overloaded` refusals 
 
 Without `CAP_NET_ADMIN`, 14 floods of 6 kinds on one core failed no call, and the worst p99 was 0.76 s for a sync and 1.18 s for a confirmation.
 
-**Unsolved.** Under the fork and with hostile entries, the nodes get 4 to 7% of the core and issue almost no ticket. We suspect that the idle hostile entries send their third of the phones
-to the honest peers directly, and that the ramp charges 9 packets for a sync whose audit takes 40 more. We did not verify either.
-
 ## Roofline
 
 The tunnel carries about 6,500 packets/s, and the nodes take a fifth of the core, which leaves 5,200. A direct sync has 27 packets. A relayed one has 13: a hello, a relay request, a data request, and their
@@ -127,4 +124,37 @@ dc4c4ff7 has the slower hellos that [scheduler](scheduler.md) later reverted. No
 | faults at 0.7x | 22, 21, 21; no recovery | **28, 31, 27; no recovery** |
 
 In the collapses at 5x, the tunnel took 93% of the core and the nodes 5%, so the gate hardly ran. What phones send before any answer decides these cases: their hellos, and about as many TCP packets.
-Under the fork, idle fork nodes admit everyone, and their phones then ask the honest peers directly.
+
+## Hostile and starved relays
+
+**Problem.** With the fork at twice the capacity, 0.4% verified. A count of the tunnel's packets showed 65% repeated requests for claims, 25% TCP, and no reply after the third second.
+The first direct requests of the phones that enter at a fork node were only the trigger. These loops kept the link full:
+
+1. A hostile node always answers. So each lost hello led to one, which said "idle" and got the phone to ask 8 peers. Its answers also refilled the bucket of repeats.
+2. A claim had the overload mark only after setbacks, so the first phones of a surge took loaded peers for idle ones.
+3. A phone with a ticket asked each busy claimant in turn to relay, and got a further ticket from each.
+4. A starved honest relay omits live peers. Each got a full attempt and a replacement, which was omitted too, until the phone had drawn the whole list. This needs no hostile node.
+
+| change | gain, in one run on a shared machine |
+|---|---|
+| A claim's mark says "busy" to a wallet of 0.5. Direct repeats are paced. An admission pays for the mean audit. | fork at 2 times: 0.4% verified, then 24% |
+| A sync with a ticket uses only sources with room. Bookings use the peak rate. No further hellos, as with [load reports](scheduler.md). | 52%, and 95% of the refusals within 2 s |
+| Without a quorum, a silent peer is asked once and hellos replace the pacing. After a lost hello, a returning phone asks none directly. | hostile entries at 5 times: 11%, then 35% |
+| After any delay, only a second omission by a busy relay counts. | `simulate population`, 30,000/s at scale 200: 68%, then 100%; 54,151 requests for claims, then 673 |
+| A source that has delivered claims is believed about one replacement. | power losses there: 5,770 syncs/s, then 6,160 |
+
+The first three rows together made that plain overload worse (92%, then 68%), until the fourth followed.
+
+**What failed.**
+
+| attempt | result |
+|---|---|
+| One paced request for a claim at a time, at doubling intervals | It needs two answers before the phone has a ticket, and a hello needs one. 12,000 waiting phones kept the link full. |
+| The mean cost of all requests of a session | Repeats raised it to its limit, so losses lengthened the calendar: goodput 0.17 instead of 0.68 in the gate's model. Replayed tickets raised it too. Only first queries of light sources count. |
+| Refunding what a session has not used | Losses then admitted more sessions. |
+| A deferred due ticket keeps its position | After a fall of the capacity, the further waits took the link: 0.05 to 0.34 instead of over 0.35. Moving the calendar's end with it cost a fifth of the goodput. |
+| Wait replies in the class of the hellos | Not built: the socket filter would no longer see a flood of deferred requests. |
+| No direct request until half of the timeout | With half of the list dead, 9 of 2,560 random syncs refused needlessly instead of at most 5. Each peer is now asked once after a third. |
+
+**Limit.** A phone cannot check its first entry's "idle". With 35% hostile entries that costs the honest peers 4.7 packets for each phone instead of 1.3, which fills the tunnel at about 4.5 times the capacity.
+Taking all claims by relay would end that, at a relay's delay on an idle network. Listed entries and `direct_peer_count` 1 do so.
