@@ -246,6 +246,7 @@ impl Gate {
         if wait_limit_ms.is_none() {
             let was_surging = self.busy.is_surging();
             self.busy.record_hello();
+            self.marks.record_hello(seconds, source);
             if !was_surging && self.busy.is_surging() && self.controller.start_ramp(seconds) {
                 self.refill_bucket(seconds);
                 self.bucket.suspend_penalties();
@@ -543,10 +544,13 @@ impl Gate {
         self.is_busy(now) || self.marks.is_marked(now.as_secs_f64(), source)
     }
 
-    /// Returns whether a claim for `source` gets the overload mark. To a wallet that accepts waits, it says the same as a hello's reply.
+    /// Returns whether a claim for `source` gets the overload mark. To a wallet that accepts waits, it also says that several sources make the node busy.
     pub fn has_overload_mark(&self, now: Duration, source: SourceHash, flags: RequestFlags) -> bool {
         flags.accepts_overload_mark
-            && (self.marks.is_marked(now.as_secs_f64(), source) || (flags.accepts_wait && self.is_busy(now)))
+            && (self.marks.is_marked(now.as_secs_f64(), source)
+                || (flags.accepts_wait
+                    && self.is_busy(now)
+                    && self.marks.has_several_sources(now.as_secs_f64())))
     }
 
     /// Adapts the rate. `delay` is how long a request of a light source has lately waited for the node's attention.

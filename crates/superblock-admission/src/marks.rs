@@ -13,6 +13,8 @@ const MINIMUM_SHARE: f64 = 0.1;
 const MARK_SECONDS: f64 = 16.0;
 /// The time within which that proof must follow a report.
 const PROOF_SECONDS: f64 = 4.0;
+/// A busy node marks the claims of wallets that accept waits only if this many sources have sent hellos within [`MARK_SECONDS`].
+const HELLO_SOURCE_COUNT: usize = 4;
 
 fn is_significant(count: f64, usage: Usage) -> bool {
     count >= MINIMUM_COUNT.max(MINIMUM_SHARE * usage.count_sessions())
@@ -25,6 +27,8 @@ pub(crate) struct OverloadMarks {
     /// The decaying count of sources with a setback, and its time.
     source_count: (f64, f64),
     expiry_time: f64,
+    /// The last few distinct sources of hellos, each with the time of its last one.
+    hello_sources: [(u64, f64); HELLO_SOURCE_COUNT],
 }
 
 impl OverloadMarks {
@@ -33,6 +37,7 @@ impl OverloadMarks {
             sources: vec![(0.0, 0, 0, false); SOURCE_SLOT_COUNT],
             source_count: (0.0, 0.0),
             expiry_time: 0.0,
+            hello_sources: [(0, f64::MIN); HELLO_SOURCE_COUNT],
         }
     }
 
@@ -77,6 +82,16 @@ impl OverloadMarks {
                 self.add_source(now, total_usage);
             }
         }
+    }
+
+    pub fn record_hello(&mut self, now: f64, source: u64) {
+        let index = self.hello_sources.iter().position(|(other, _)| *other == source).unwrap_or(0);
+        self.hello_sources[index] = (source, now);
+        self.hello_sources[index..].rotate_left(1);
+    }
+
+    pub fn has_several_sources(&self, now: f64) -> bool {
+        now < self.hello_sources[0].1 + MARK_SECONDS
     }
 
     pub fn is_marked_for_all(&self, now: f64) -> bool {

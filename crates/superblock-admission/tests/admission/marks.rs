@@ -57,8 +57,10 @@ fn assert_marks_only_own_replies(source_count: u32) {
 
 #[test]
 fn a_surge_marks_only_the_claims_of_wallets_that_accept_waits() {
-    let (mut gate, (address, source)) = (Gate::new(CookieKey([0; 16])), create_source(0));
-    (0..10).for_each(|_| _ = gate.answer_hello(Duration::ZERO, address, source, None));
+    let mut gate = Gate::new(CookieKey([0; 16]));
+    for (address, source) in (1..=10).map(create_source) {
+        gate.answer_hello(Duration::ZERO, address, source, None);
+    }
     let has_marks = [false, true].map(|accepts_wait| {
         let flags = RequestFlags { accepts_overload_mark: true, accepts_wait, follows_loss: false };
         gate.has_overload_mark(Duration::ZERO, create_source(OTHER_NUMBER).1, flags)
