@@ -71,3 +71,18 @@ delays every sync, and skipping needs the supporter quorum, so it stays.
 | A slow tip without a screen is compared with one rival, not all | With 7 liars on a 400 kbit/s link, rounds had up to 104 prefixes and the sync took 20.4 s. It is now under 20 s. |
 | No proof in the same round as a screen | Not measured. By datagram a liar could answer only the proof, and spend the budget. |
 | A proof's superblocks veto only after 8 answered samples | Replaces the flag for prefetched proofs. Silent claimants of ground superblocks no longer cause a refusal. |
+
+## When an audit carries over
+
+`A` and `R` are those of [the audit](../docs/security.md#the-audit): the last common block, and the rival's work after it.
+
+**An extension** of an audited tip adds only contiguous headers, each of which solves its puzzle, so it has more real work than that tip.
+
+**A sibling** shares a block with an audited tip, among the last k of both. Only contiguous headers follow that block, so their real work differs exactly as their committed work does.
+If the winner must show all but `D` of its committed work against the stored chain, it suffices that such a tip has shown all but `D` of its own.
+For both, the real work above the common block is that of the contiguous headers, whatever history they commit to.
+
+**A remembered audit** is the statement "the stored tip has real work `R - work(A)` after `A`", for the largest `R` that
+its samples show. By the same argument it is false with probability at most 2^-64. It replaces the audit only for a tip that extends the stored tip, against a rival of at most `R` work that
+has opened `A` itself. Without that opening, a hostile winner and a hostile rival could agree on an `A` that follows unmined blocks. The
+errors of the two syncs add up.

@@ -1,4 +1,4 @@
-"""The sections "Network parameters", "Blocks" and "Checks"."""
+"""The sections "The network file", "Blocks" and "Checks"."""
 
 import hashlib
 import tomllib

@@ -1,4 +1,4 @@
-//! Checks one adopted tip against both promises of `docs/security.md`.
+//! Checks one adopted tip against the first two promises of `docs/security.md`.
 //!
 //! The simulator and the history checker both call [`Adoption::check_promises`]. Its input comes from the
 //! network's record and from the true chains: the client supplies only the adopted tip. The constants

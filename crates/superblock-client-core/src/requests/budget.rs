@@ -74,7 +74,7 @@ pub enum Allowance {
 impl Allowance {
     const COUNT: usize = Self::PeerList as usize + 1;
 
-    /// `docs/architecture.md` states these limits and their sums.
+    /// `docs/architecture.md` states the sums of these limits.
     pub(super) fn get_limit(self, item_count: usize, has_new_list: bool) -> Traffic {
         let (packet_count, connect_count) = match self {
             // The retired peers of the earlier list may have used all of the usual limit.

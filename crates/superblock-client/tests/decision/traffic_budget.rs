@@ -9,7 +9,7 @@ use superblock_testkit::{adversary::Action, chains::build_false_claim};
 
 use crate::{datagrams::setup::set_up_both_clients, fixture::*};
 
-/// The sums of a sync's allowances in `docs/architecture.md`.
+/// The sums of a sync's allowances in `requests::budget`.
 const PACKET_LIMIT: usize = 1632;
 const CONNECT_LIMIT: usize = 960;
 /// The further allowance for peers with 16 open requests.
