@@ -267,6 +267,7 @@ impl Network<'_> {
             self.relays.record_request(&mut self.records, self.now, request);
         }
         self.records[endpoint.peer].datagrams.push((self.now, request.clone()));
+        self.records[endpoint.peer].packets.push((request_index, datagram.len()));
         let arrival_time = self.occupy_uplink(datagram.len()) + peer.round_trip / 2;
         if self.is_datagram_lost()
             || peer.datagrams != DatagramService::Answered
@@ -446,6 +447,7 @@ impl Network<'_> {
         let record = &mut self.records[endpoint.peer];
         let reply = DatagramReply::decode(&bytes);
         record.byte_count += bytes.len();
+        record.packets.push((request_index, bytes.len()));
         record.junk_byte_count += if reply.is_none() { bytes.len() } else { 0 };
         // A reply whose tag the path has corrupted is addressed to no request, and so is lost.
         if let DatagramRequest::Claim { nonce, tag, .. } = &record.datagrams[request_index].1

@@ -79,6 +79,8 @@ pub struct PeerRecord {
     pub connection_count: usize,
     /// The datagrams that the client sent, lost ones included, each with its time.
     pub datagrams: Vec<(Duration, DatagramRequest)>,
+    /// The packets that have carried them and their replies: the index of the first request, and the length.
+    pub packets: Vec<(usize, usize)>,
     /// The messages that the client sent on streams.
     pub message_count: usize,
     /// Whether any message of a stream, other than attestations, reached the client.
