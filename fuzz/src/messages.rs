@@ -9,7 +9,7 @@ use superblock_node::peer::{protocol::Message, respond_from_chain};
 use superblock_wire::{
     KeyPair, Request, Response, StreamResponder, TipSource,
     datagram::{
-        AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, DatagramResponder, MAXIMUM_DATAGRAM_SIZE,
+        AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, DatagramResponder, LARGE_DATAGRAM_SIZE,
     },
     decode, encode,
 };
@@ -71,7 +71,7 @@ pub fn check_datagram(bytes: &[u8]) {
     assert_eq!(request.as_ref().and_then(|request| DatagramRequest::decode(&request.encode())), request);
     assert_eq!(replies.is_empty(), matches!(request, None | Some(DatagramRequest::Complaint { .. })));
     for reply in &replies {
-        assert!(reply.len() <= MAXIMUM_DATAGRAM_SIZE && DatagramRequest::decode(reply).is_none());
+        assert!(reply.len() <= LARGE_DATAGRAM_SIZE && DatagramRequest::decode(reply).is_none());
         assert_eq!(DatagramReply::decode(reply).unwrap().encode(), *reply);
     }
     if request.and_then(|request| request.get_cookie()).is_none() {

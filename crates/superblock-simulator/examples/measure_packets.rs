@@ -48,6 +48,13 @@ fn run_sync(history: &Prover, index: u64, is_returning: bool, has_fork: bool) ->
     records.find(has_honest_entry).expect("the sequence is infinite")
 }
 
+fn count_samples(record: &SyncRecord) -> usize {
+    let requests = record.peers[..HONEST_PEER_COUNT].iter().flat_map(|peer| &peer.requests);
+    requests
+        .map(|request| if let Request::Opening(opening) = request { opening.work_points.len() } else { 0 })
+        .sum()
+}
+
 fn print_costs(name: &str, records: &[SyncRecord]) {
     let mut totals = BTreeMap::<_, (usize, usize)>::new();
     for peer in records.iter().flat_map(|record| &record.peers[..HONEST_PEER_COUNT]) {
@@ -61,9 +68,10 @@ fn print_costs(name: &str, records: &[SyncRecord]) {
     let compute_mean = |total: usize| total as f64 / records.len() as f64;
     let header_counts = records.iter().map(|record| record.outcome.header_count);
     println!(
-        "{name}: {:.1} headers (at most {}), {:.2} round trips",
+        "{name}: {:.1} headers (at most {}), {:.1} samples, {:.2} round trips",
         compute_mean(header_counts.clone().sum()),
         header_counts.max().unwrap_or(0),
+        compute_mean(records.iter().map(count_samples).sum()),
         compute_mean(records.iter().map(|record| record.outcome.round_trip_count).sum()),
     );
     for (message, (packet_count, byte_count)) in totals {

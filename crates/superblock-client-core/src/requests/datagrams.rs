@@ -6,8 +6,8 @@ use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     datagram::{
-        ByteRange, CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, RequestFlags, Tag,
-        has_overload_mark, read_load_reports,
+        ByteRange, CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, LARGE_CHUNK_LENGTH,
+        LARGE_CHUNKS_LENGTH, RequestFlags, Tag, has_overload_mark, read_load_reports,
     },
     message::shorten_hash,
     relay::RelayRequest,
@@ -74,6 +74,10 @@ impl RequestTable {
         entry.record_transmission(entry.flight_at);
         let cookie = self.machines.get(&endpoint).and_then(|machine| machine.get_cookie());
         let cookie = cookie.or(entry.is_complaint().then(Cookie::default));
+        if entry.has_sent_part && entry.can_repeat() {
+            self.passes_large_chunks.get_or_insert(false);
+        }
+        let requests_large_chunks = is_full && self.passes_large_chunks != Some(false);
         entry.has_sent_part |= cookie.is_some();
         let mut send_datagram = |subject, build_request: &dyn Fn(Tag) -> DatagramRequest| {
             let tag = Tag { session: self.session, request: self.generator.random() };
@@ -128,7 +132,11 @@ impl RequestTable {
             let range = body.find_missing_range();
             // An empty chunk shows that the machine answers, and hardly any query fits in one chunk.
             let is_probe = matches!(part, Part::Query(_)) && body.bytes.is_empty();
-            let length = if is_full { range.end - range.start } else { CHUNK_LENGTH * u32::from(!is_probe) };
+            let length = match is_full {
+                true if requests_large_chunks && body.bytes.is_empty() => LARGE_CHUNKS_LENGTH,
+                true => range.end - range.start,
+                false => CHUNK_LENGTH * u32::from(!is_probe),
+            };
             let offset = range.start;
             send_datagram(Subject::Part(*index), &|tag| match part.clone() {
                 Part::Update { rounded_height, .. } => DatagramRequest::Data {
@@ -229,6 +237,9 @@ impl RequestTable {
             (DatagramReply::Data { chunk, .. }, Subject::Part(part_index)) => {
                 self.accept_chunk(protocol, sent.id, part_index, &chunk)?;
                 self.record_admission(endpoint, now);
+                if chunk.bytes.len() == LARGE_CHUNK_LENGTH as usize {
+                    self.passes_large_chunks = Some(true);
+                }
             }
             (DatagramReply::Wait { ticket, .. }, Subject::Part(_)) => {
                 self.entries.get(&sent.id).filter(|entry| entry.needs_admission)?;

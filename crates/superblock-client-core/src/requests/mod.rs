@@ -216,6 +216,8 @@ pub(crate) struct RequestTable {
     load_reports: Vec<LoadReport>,
     /// Whether a request that can travel by datagram has been answered over Noise.
     has_fallback_answer: bool,
+    /// Whether the client's link carries large chunks. It is false after a repeated request, until one arrives.
+    passes_large_chunks: Option<bool>,
     idle_connections: Vec<ConnectionId>,
     /// By peer, the reads of its failed connections that their bytes do not account for.
     wasted_read_counts: BTreeMap<usize, u32>,
@@ -259,6 +261,7 @@ impl RequestTable {
             is_served: false,
             load_reports: Vec::new(),
             has_fallback_answer: false,
+            passes_large_chunks: None,
             idle_connections: Vec::new(),
             wasted_read_counts: BTreeMap::new(),
             has_local_failure: false,

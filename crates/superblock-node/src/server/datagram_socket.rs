@@ -5,7 +5,10 @@ use std::{
     collections::HashMap,
     io::{self, IoSliceMut},
     net::{IpAddr, Ipv6Addr, SocketAddr},
-    sync::{Once, OnceLock},
+    sync::{
+        Once, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     task::Poll,
     time::{Duration, Instant},
 };
@@ -16,7 +19,7 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
 use superblock_wire::{
     Ticket,
-    datagram::{MAXIMUM_DATAGRAM_SIZE, RequestFlags},
+    datagram::{MAXIMUM_DATAGRAM_SIZE, RequestFlags, get_segment_size},
 };
 use tokio::{io::Interest, net::UdpSocket};
 
@@ -61,6 +64,8 @@ pub(super) struct DatagramSocket {
     spare_sockets: Mutex<SpareSockets>,
     metrics: ServerMetrics,
     offload_warning: Once,
+    /// Set once a large datagram has exceeded the MTU of an interface.
+    has_small_mtu: AtomicBool,
 }
 
 /// Send each address's first datagrams while a subnet socket is full. A full spare socket is replaced, so only
@@ -133,9 +138,14 @@ impl ReplyPath {
     }
 }
 
+/// Returns the number of the concatenated `replies` to one request.
+pub(super) fn count_datagrams(replies: &[u8]) -> usize {
+    replies.len().div_ceil(get_segment_size(replies))
+}
+
 /// Returns the relative cost of one write of `contents`.
 fn compute_weight(contents: &[u8]) -> u32 {
-    (WRITE_WEIGHT + contents.len().div_ceil(MAXIMUM_DATAGRAM_SIZE)) as u32
+    (WRITE_WEIGHT + count_datagrams(contents)) as u32
 }
 
 impl BoundSocket {
@@ -167,6 +177,7 @@ impl BoundSocket {
             spare_sockets: Mutex::default(),
             metrics,
             offload_warning: Once::new(),
+            has_small_mtu: AtomicBool::new(false),
         })
     }
 }
@@ -228,12 +239,12 @@ impl DatagramSocket {
     }
 
     /// Queues the concatenated `datagrams` for [`Self::flush_datagrams`]. All but the last have
-    /// [`MAXIMUM_DATAGRAM_SIZE`] bytes. Returns the expected CPU time of sending them.
+    /// [`get_segment_size`] bytes. Returns the expected CPU time of sending them.
     pub(super) fn queue_datagrams(&self, datagrams: &[u8], path: ReplyPath) -> Duration {
         let mut unsent = self.unsent.lock();
-        let replies = datagrams.chunks(self.segment_limit * MAXIMUM_DATAGRAM_SIZE);
+        let replies = datagrams.chunks(self.segment_limit * get_segment_size(datagrams));
         unsent.replies.extend(replies.map(|contents| (contents.to_vec(), path)));
-        unsent.new_datagram_count += datagrams.len().div_ceil(MAXIMUM_DATAGRAM_SIZE);
+        unsent.new_datagram_count += count_datagrams(datagrams);
         unsent.unit_cost * compute_weight(datagrams)
     }
 
@@ -350,20 +361,38 @@ impl DatagramSocket {
     }
 
     fn send_contents(&self, socket: &UdpSocket, contents: &[u8], path: ReplyPath) -> io::Result<()> {
-        let (destination, segment_size) = (path.client, Some(MAXIMUM_DATAGRAM_SIZE));
+        let (destination, segment_size) = (path.client, Some(get_segment_size(contents)));
         let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: path.local_ip };
         self.state.try_send(socket.into(), &transmit)
     }
 
+    pub(super) fn has_small_mtu(&self) -> bool {
+        self.has_small_mtu.load(Ordering::Relaxed)
+    }
+
+    /// The socket ignores path MTUs, so only the node's own interface makes a datagram too large.
+    fn record_send_error(&self, error: &io::Error) {
+        if error.raw_os_error() == Some(nix::libc::EMSGSIZE)
+            && !self.has_small_mtu.swap(true, Ordering::Relaxed)
+        {
+            tracing::info!(
+                "an interface has an MTU below 1420, so replies now have at most {MAXIMUM_DATAGRAM_SIZE} bytes"
+            );
+        }
+    }
+
     /// After any other error than a full buffer, `contents` are lost like any other datagram.
     fn send_segments(&self, contents: &[u8], path: ReplyPath) -> Poll<()> {
-        let send_contents = |contents| self.send_contents(&self.socket, contents, path);
+        let (segment_size, send_contents) =
+            (get_segment_size(contents), |contents| self.send_contents(&self.socket, contents, path));
+        let send_datagram =
+            |datagram| send_contents(datagram).inspect_err(|error| self.record_send_error(error));
         match send_contents(contents) {
             Ok(()) => {}
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Poll::Pending,
             Err(error)
-                if contents.len() > MAXIMUM_DATAGRAM_SIZE
-                    && contents.chunks(MAXIMUM_DATAGRAM_SIZE).try_for_each(send_contents).is_ok() =>
+                if contents.len() > segment_size
+                    && contents.chunks(segment_size).try_for_each(send_datagram).is_ok() =>
             {
                 self.metrics.record_events(Event::UnsegmentedReply, 1);
                 self.offload_warning.call_once(

@@ -11,16 +11,15 @@ use superblock_admission::{Decision, Traffic};
 use superblock_wire::{
     EntryStatus, Request, Ticket,
     datagram::{
-        DatagramReply, DatagramRequest, DatagramResponder, LOSS_BIT, MAXIMUM_BODY_LENGTH,
-        MAXIMUM_DATAGRAM_SIZE, PeerRequest, Subject, build_single_reply, is_query_request, set_overload_mark,
-        split_body,
+        DatagramReply, DatagramRequest, DatagramResponder, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest,
+        Subject, build_single_reply, is_query_request, set_overload_mark, split_body,
     },
 };
 
 use super::{
     Server,
     connection_table::get_source,
-    datagram_socket::{DatagramSocket, ReplyPath},
+    datagram_socket::{DatagramSocket, ReplyPath, count_datagrams},
     metrics::{DatagramOutcome, Event},
     relay::InboundLinks,
     repeat_counter::RepeatCounter,
@@ -102,6 +101,9 @@ impl DatagramService {
             return reject_datagram(DatagramOutcome::Invalid);
         };
         path.flags = flags;
+        if self.socket.has_small_mtu() {
+            request.reduce_chunk_length();
+        }
         // The kernel's filter reads only this bit.
         if request.get_cookie().is_none() && datagram.last().is_some_and(|byte| byte & LOSS_BIT != 0) {
             server.socket_load.record_priority_claim(source);
@@ -165,9 +167,7 @@ impl DatagramService {
         let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
             .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
         self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
-        self.server
-            .admission
-            .record_traffic(Traffic::Other, 1 + datagrams.len().div_ceil(MAXIMUM_DATAGRAM_SIZE));
+        self.server.admission.record_traffic(Traffic::Other, 1 + count_datagrams(&datagrams));
         self.socket.queue_datagrams(&datagrams, path)
     }
 
@@ -277,7 +277,7 @@ impl DatagramService {
         let (mut bytes, mut current_index) = (REPLY_BUFFER.take(), None);
         let mut send_replies = |bytes: &mut Vec<u8>, index: Option<usize>| {
             metrics.record_events(Event::DatagramBytes, bytes.len());
-            let packet_count = bytes.len().div_ceil(MAXIMUM_DATAGRAM_SIZE);
+            let packet_count = count_datagrams(bytes);
             cost += index.map_or(Duration::ZERO, |index| {
                 if class != Class::Admitted {
                     admission.record_traffic(Traffic::Ungated, packet_count);

@@ -14,7 +14,7 @@ use std::{
 use io_uring::{IoUring, opcode::SendMsg, types::Fd};
 use nix::libc::{self, cmsghdr, msghdr};
 use socket2::SockAddr;
-use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
+use superblock_wire::datagram::get_segment_size;
 
 use super::datagram_socket::ReplyPath;
 
@@ -57,7 +57,7 @@ impl<const LENGTH: usize> ControlMessage<LENGTH> {
     }
 }
 
-fn build_control_messages(local_ip: Option<IpAddr>) -> ControlMessages {
+fn build_control_messages(local_ip: Option<IpAddr>, segment_size: usize) -> ControlMessages {
     let source = match local_ip.unwrap_or(IpAddr::from([0; 4])) {
         IpAddr::V4(ip) => {
             ControlMessage::new(libc::SOL_IP, libc::IP_PKTINFO, [[0; 4], ip.octets(), [0; 4]].as_flattened())
@@ -68,7 +68,7 @@ fn build_control_messages(local_ip: Option<IpAddr>) -> ControlMessages {
             &[ip.octets(), [0; 16]].as_flattened()[..20],
         ),
     };
-    let segment_size = (MAXIMUM_DATAGRAM_SIZE as u16).to_ne_bytes();
+    let segment_size = (segment_size as u16).to_ne_bytes();
     ControlMessages(ControlMessage::new(libc::SOL_UDP, libc::UDP_SEGMENT, &segment_size), source)
 }
 
@@ -106,7 +106,11 @@ fn submit_replies(
     results: &mut [bool],
 ) -> io::Result<IoUring> {
     let parts = Vec::from_iter(replies.iter().map(|(contents, path)| {
-        (IoSlice::new(contents), SockAddr::from(path.client), build_control_messages(path.local_ip))
+        (
+            IoSlice::new(contents),
+            SockAddr::from(path.client),
+            build_control_messages(path.local_ip, get_segment_size(contents)),
+        )
     }));
     let headers = Vec::from_iter(parts.iter().map(|(contents, address, control)| {
         // SAFETY: a `msghdr` consists of integers and raw pointers.

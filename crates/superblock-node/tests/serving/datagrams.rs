@@ -142,6 +142,23 @@ async fn stripes_are_parts_of_one_update_that_is_built_once_per_tip() {
 }
 
 #[tokio::test]
+async fn an_update_leaves_in_datagrams_of_the_requested_size() {
+    let fixture = Fixture::start(create_limits());
+    let client = Client::connect(&fixture).await;
+    let (cookie, prover) = (client.request_claim(None).await.1, fixture.build_ancestor_prover(0));
+    let (tip, update) = (get_short_tip(&prover), encode_update(&prover, 0).unwrap());
+    for (length, size) in [(LARGE_CHUNKS_LENGTH, 1372), (MAXIMUM_BODY_LENGTH, 1200)] {
+        let range = ByteRange { rounded_height: 0, offset: 0, length };
+        client.socket.send(&DatagramRequest::Data { tag: TAG, tip, range, cookie }.encode()).await.unwrap();
+        let expected = Vec::from_iter(split_body(TAG, &update, 0, length).map(|reply| reply.encode()));
+        assert_eq!(expected[1].len(), size);
+        for datagram in expected {
+            assert_eq!(client.receive_datagram().await, datagram);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_cookie_fetches_the_updates_of_claimed_tips_and_of_the_last_2k_blocks() {
     let fixture = Fixture::start(create_limits());
     let client = Client::connect(&fixture).await;

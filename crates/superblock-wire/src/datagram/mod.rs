@@ -39,6 +39,8 @@ use crate::{
 
 /// The size limit of a datagram, which fits any IPv6 path.
 pub const MAXIMUM_DATAGRAM_SIZE: usize = 1200;
+/// The size limit of a [`DatagramReply::Data`] for [`LARGE_CHUNKS_LENGTH`], which fits an IPv6 path with an MTU of 1,420.
+pub const LARGE_DATAGRAM_SIZE: usize = 1372;
 /// Without a cookie, the replies to a request have at most this many times its size.
 pub const AMPLIFICATION_LIMIT: usize = 3;
 
@@ -59,6 +61,10 @@ const _: () = assert!(ATTESTATION_REPLY_SIZE <= MAXIMUM_DATAGRAM_SIZE);
 pub const STRIPE_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - CLAIM_REPLY_SIZE - CHUNK_OVERHEAD) as u32;
 /// The most bytes of a body in one [`DatagramReply::Data`].
 pub const CHUNK_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - DATA_REPLY_OVERHEAD) as u32;
+/// The same in a reply of [`LARGE_DATAGRAM_SIZE`].
+pub const LARGE_CHUNK_LENGTH: u32 = (LARGE_DATAGRAM_SIZE - DATA_REPLY_OVERHEAD) as u32;
+/// The `length` that requests a whole body in chunks of [`LARGE_CHUNK_LENGTH`]. Release 0.4.0 sends the usual chunks.
+pub const LARGE_CHUNKS_LENGTH: u32 = MAXIMUM_BODY_LENGTH.next_multiple_of(LARGE_CHUNK_LENGTH);
 /// The size limit of a body: an encoded update, or the encoded responses to a [`DatagramRequest::Query`].
 pub const MAXIMUM_BODY_LENGTH: u32 = 32 * CHUNK_LENGTH;
 
@@ -227,7 +233,7 @@ pub enum DatagramReply {
         /// `None` if it was not requested or is unavailable.
         stripe: Option<Chunk>,
     },
-    /// A part of the requested range: [`CHUNK_LENGTH`] bytes, except for the last part.
+    /// A part of the requested range: [`CHUNK_LENGTH`] or [`LARGE_CHUNK_LENGTH`] bytes, except for the last part.
     Data {
         /// The request's tag.
         tag: Tag,
@@ -276,8 +282,21 @@ fn append_datagram(mut datagram: Vec<u8>, kind: u8, tag: Tag, fields: &impl Seri
     postcard::to_extend(fields, datagram).expect("datagrams contain only types that postcard supports")
 }
 
+fn get_size_limit(datagram: &[u8]) -> usize {
+    if datagram.first() == Some(&DATA_REPLY) { LARGE_DATAGRAM_SIZE } else { MAXIMUM_DATAGRAM_SIZE }
+}
+
+/// Returns the size of all but the last of the concatenated `replies` to one request.
+pub fn get_segment_size(replies: &[u8]) -> usize {
+    let length_bytes = replies.get(DATA_REPLY_OVERHEAD - 2..).filter(|_| replies[0] == DATA_REPLY);
+    match length_bytes.and_then(|bytes| postcard::take_from_bytes::<u32>(bytes).ok()) {
+        Some((chunk_length, _)) if chunk_length > CHUNK_LENGTH => LARGE_DATAGRAM_SIZE,
+        _ => MAXIMUM_DATAGRAM_SIZE,
+    }
+}
+
 fn split_header(datagram: &[u8]) -> Option<(u8, Tag, &[u8])> {
-    let (kind, rest) = datagram.split_first().filter(|_| datagram.len() <= MAXIMUM_DATAGRAM_SIZE)?;
+    let (kind, rest) = datagram.split_first().filter(|_| datagram.len() <= get_size_limit(datagram))?;
     let (session, rest) = rest.split_first_chunk()?;
     let (request, rest) = rest.split_first_chunk()?;
     Some((*kind, Tag { session: u32::from_be_bytes(*session), request: u32::from_be_bytes(*request) }, rest))
@@ -317,6 +336,13 @@ impl DatagramRequest {
             | Self::Query { cookie, .. }
             | Self::Relay { cookie, .. }
             | Self::Attest { cookie, .. } => Some(*cookie),
+        }
+    }
+
+    /// Makes a request for large chunks one for the usual chunks.
+    pub fn reduce_chunk_length(&mut self) {
+        if let Self::Data { range: ByteRange { length, .. }, .. } | Self::Query { length, .. } = self {
+            *length = (*length).min(MAXIMUM_BODY_LENGTH);
         }
     }
 
@@ -435,7 +461,7 @@ impl DatagramReply {
 
     /// Returns the datagram.
     pub fn encode(&self) -> Vec<u8> {
-        self.append_to(Vec::with_capacity(MAXIMUM_DATAGRAM_SIZE))
+        self.append_to(Vec::with_capacity(LARGE_DATAGRAM_SIZE))
     }
 
     /// Returns `bytes` followed by the datagram.

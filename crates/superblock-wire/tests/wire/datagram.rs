@@ -183,12 +183,19 @@ fn respond_to_request(request: &DatagramRequest) -> Vec<Vec<u8>> {
 
 fn assert_ranges_are_clipped(body: &[u8], create_request: impl Fn(u32, u32) -> DatagramRequest) {
     let body_length = body.len() as u32;
-    for (offset, length) in
-        [(0, u32::MAX), (5, CHUNK_LENGTH), (7, 0), (body_length - 1, 9), (u32::MAX, u32::MAX)]
-    {
+    for (offset, length) in [
+        (0, u32::MAX),
+        (0, LARGE_CHUNKS_LENGTH),
+        (5, CHUNK_LENGTH),
+        (7, 0),
+        (body_length - 1, 9),
+        (u32::MAX, u32::MAX),
+    ] {
         let mut next_offset = offset.min(body_length);
         let replies = respond_to_request(&create_request(offset, length));
-        assert!(replies[..replies.len() - 1].iter().all(|reply| reply.len() == MAXIMUM_DATAGRAM_SIZE));
+        let size = if length == LARGE_CHUNKS_LENGTH { LARGE_DATAGRAM_SIZE } else { MAXIMUM_DATAGRAM_SIZE };
+        assert!(replies[..replies.len() - 1].iter().all(|reply| reply.len() == size));
+        assert_eq!(get_segment_size(&replies.concat()), size);
         for reply in replies {
             let Some(DatagramReply::Data { tag: TAG, chunk }) = DatagramReply::decode(&reply) else {
                 panic!("expected data")

@@ -1,4 +1,4 @@
-use superblock_wire::datagram::{Chunk, MAXIMUM_BODY_LENGTH};
+use superblock_wire::datagram::{Chunk, LARGE_CHUNKS_LENGTH, MAXIMUM_BODY_LENGTH};
 
 use super::*;
 
@@ -145,12 +145,46 @@ fn a_flight_asks_for_all_missing_bytes_only_at_first_and_after_a_reply() {
     let mut driver = Driver::new();
     driver.obtain_cookie(MACHINE, 100);
     let id = driver.open_data_request(MACHINE, &[QUERY, UPDATE]);
-    assert_eq!(send_ranges(&mut driver, id), [(0, MAXIMUM_BODY_LENGTH); 2]);
+    assert_eq!(send_ranges(&mut driver, id), [(0, LARGE_CHUNKS_LENGTH); 2]);
     assert_eq!(send_ranges(&mut driver, id), [(0, 0), (0, CHUNK_LENGTH)]);
     let chunks = list_chunks(&driver.send_flight(id)[0]);
     [0, 3].into_iter().for_each(|index| driver.receive_reply(&chunks[index]));
     assert_eq!(send_ranges(&mut driver, id), [(CHUNK_LENGTH, 2 * CHUNK_LENGTH), (0, MAXIMUM_BODY_LENGTH)]);
     assert_eq!(send_ranges(&mut driver, id), [(CHUNK_LENGTH, CHUNK_LENGTH), (0, CHUNK_LENGTH)]);
+}
+
+#[test]
+fn usual_chunks_repair_any_loss_of_large_ones() {
+    let body = Vec::from_iter((0..5 * CHUNK_LENGTH).map(|index| (index % 251) as u8));
+    for loss_bits in 0..32 {
+        let (mut driver, id, requests) = request_data(&[UPDATE]);
+        let tag = requests[0].get_tag();
+        for (index, chunk) in split_body(tag, &body, 0, LARGE_CHUNKS_LENGTH).enumerate() {
+            if loss_bits >> index & 1 == 0 {
+                assert_eq!([(); 2].map(|()| is_unrequested(&mut driver, &chunk.encode())), [false, true]);
+            }
+        }
+        for _ in 0..2 {
+            if driver.protocol.bodies.is_empty() {
+                let (offset, length) = send_ranges(&mut driver, id)[0];
+                assert!(length.is_multiple_of(CHUNK_LENGTH), "loss_bits {loss_bits:b}: {length}");
+                split_body(tag, &body, offset, length).for_each(|chunk| driver.receive_reply(&chunk));
+            }
+        }
+        assert_eq!(driver.protocol.bodies, [(id, UPDATE, body.clone())], "loss_bits {loss_bits:b}");
+    }
+}
+
+#[test]
+fn after_a_repeat_only_a_link_that_has_passed_a_large_chunk_is_asked_for_more() {
+    for (chunk_index, expected_length) in [(0, LARGE_CHUNKS_LENGTH), (2, MAXIMUM_BODY_LENGTH)] {
+        let (mut driver, id, requests) = request_data(&[UPDATE]);
+        let chunk = split_body(requests[0].get_tag(), &build_body(), 0, LARGE_CHUNKS_LENGTH).nth(chunk_index);
+        driver.receive_reply(&chunk.unwrap());
+        driver.send_flight(id);
+        let id = driver.open_data_request(MACHINE, &[QUERY]);
+        assert_eq!(send_ranges(&mut driver, id), [(0, expected_length)]);
+    }
 }
 
 #[test]
