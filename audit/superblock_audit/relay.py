@@ -8,6 +8,8 @@ import time
 from contextlib import AsyncExitStack, closing, suppress
 from dataclasses import dataclass
 
+from superblock_verifier.encoding import Reader
+
 from .records import Json, get_key
 
 MAXIMUM_PACKET_BYTES = 65_536
@@ -16,6 +18,7 @@ DATAGRAM_CHANNEL = 0
 HEADER_BYTES = 9
 CLAIM_REQUEST = 0x11
 RELAY_REQUEST = 0x14
+BUNDLE = 0x19
 CLAIM_REPLY = 0x91
 KNOWN_TIPS_REPLY = 0x94
 DATA_REPLY = 0x92
@@ -46,6 +49,14 @@ def bind_sockets() -> tuple[socket.socket, socket.socket]:
             return listener, datagram_socket
         listener.close()
         datagram_socket.close()
+
+
+def split_bundle(packet: bytes) -> list[bytes]:
+    """Returns the requests of a wallet's `packet`."""
+    if not packet.startswith(bytes([BUNDLE])):
+        return [packet]
+    reader = Reader(packet[HEADER_BYTES:])
+    return [reader.read_bytes(reader.read_varint()) for _ in range(reader.read_varint())]
 
 
 def read_connect_time(writer: asyncio.StreamWriter) -> float:
@@ -159,7 +170,8 @@ class Relay:
             if wallet_address is None:
                 self._tasks.add(asyncio.create_task(forward_replies()))
             wallet_address = address
-            self._record_packet("request", DATAGRAM_CHANNEL, data)
+            for request in split_bundle(data):
+                self._record_packet("request", DATAGRAM_CHANNEL, request)
             if not self._fault.blocks_udp:
                 node_socket.sendto(data, self._node_address)
 

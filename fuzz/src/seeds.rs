@@ -101,6 +101,9 @@ fn add_datagram_seeds(add_seed: AddSeed) {
     ];
     while let Some(request) = requests.pop() {
         add_seed("datagram", &request.encode());
+        if let Some(bundle) = superblock_wire::datagram::extend_bundle(&request.encode(), &request.encode()) {
+            add_seed("datagram", &bundle);
+        }
         for reply in respond_to_datagram(&*HONEST, &request.encode()) {
             add_seed("datagram", &reply);
             if let Some(DatagramReply::Claim { cookie, .. }) = DatagramReply::decode(&reply) {

@@ -14,7 +14,7 @@ use superblock_client_core::sync::{
 use superblock_testkit::adversary::Action;
 use superblock_wire::{
     ClaimDetails, Complaint, Request, Response, StreamHello,
-    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Nonce, Subject},
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Nonce, Subject, split_bundle},
     decode, enable_signature_cache,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash},
 };
@@ -255,6 +255,14 @@ impl Network<'_> {
 
     fn send_datagram(&mut self, endpoint: Endpoint, datagram: &[u8]) {
         assert!(datagram.len() <= MAXIMUM_DATAGRAM_SIZE, "the client sent {} bytes at once", datagram.len());
+        let record = &mut self.records[endpoint.peer];
+        record.packets.push((record.datagrams.len(), datagram.len()));
+        let departure_time = Some(self.occupy_uplink(datagram.len())).filter(|_| !self.is_datagram_lost());
+        split_bundle(datagram).for_each(|request| self.send_request(endpoint, request, departure_time));
+    }
+
+    /// A lost `datagram` has no `departure_time`.
+    fn send_request(&mut self, endpoint: Endpoint, datagram: &[u8], departure_time: Option<Duration>) {
         let request = DatagramRequest::decode(datagram).expect("the client encodes valid datagrams");
         let (peer, relay_request) = (self.setup.get_machine(endpoint), find_relay_datagram(&request));
         if matches!(request, DatagramRequest::Claim { .. }) {
@@ -267,12 +275,8 @@ impl Network<'_> {
             self.relays.record_request(&mut self.records, self.now, request);
         }
         self.records[endpoint.peer].datagrams.push((self.now, request.clone()));
-        self.records[endpoint.peer].packets.push((request_index, datagram.len()));
-        let arrival_time = self.occupy_uplink(datagram.len()) + peer.round_trip / 2;
-        if self.is_datagram_lost()
-            || peer.datagrams != DatagramService::Answered
-            || !peer.is_reachable(arrival_time)
-        {
+        let Some(arrival_time) = departure_time.map(|time| time + peer.round_trip / 2) else { return };
+        if peer.datagrams != DatagramService::Answered || !peer.is_reachable(arrival_time) {
             return;
         }
         if let DatagramRequest::Complaint { complaint, .. } = &request {

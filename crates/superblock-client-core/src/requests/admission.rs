@@ -78,6 +78,8 @@ pub(crate) struct Machine {
     /// Whether its last hello reply or claim said so, or it has given a ticket.
     pub(crate) is_busy: bool,
     pub(crate) has_datagram_answer: bool,
+    /// Whether it has sent a hello reply, which release 0.4.0 never does.
+    pub(super) accepts_bundles: bool,
     /// The link time of its last valid reply.
     pub(crate) answered_at: Option<Duration>,
 }
@@ -186,7 +188,7 @@ impl RequestTable {
         let is_admitted = machine.greeting.is_some() && machine.cookie.is_some_and(|own| own.due_time <= now);
         let (tip, is_catching_up) = (status.is_ready.then_some(status.tip), !status.is_ready);
         machine.greeting = Some(Greeting { list_version: status.list_version, tip, is_catching_up });
-        machine.is_busy = status.is_busy;
+        (machine.is_busy, machine.accepts_bundles) = (status.is_busy, true);
         self.status_count += 1;
         if !is_admitted && status.ticket.wait_ms > 0 {
             self.record_ticket(timeouts, endpoint, status.ticket);

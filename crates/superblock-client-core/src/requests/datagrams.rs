@@ -7,7 +7,7 @@ use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     datagram::{
         ByteRange, CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, LARGE_CHUNK_LENGTH,
-        LARGE_CHUNKS_LENGTH, RequestFlags, Tag, has_overload_mark, read_load_reports,
+        LARGE_CHUNKS_LENGTH, RequestFlags, Tag, extend_bundle, has_overload_mark, read_load_reports,
     },
     message::shorten_hash,
     relay::RelayRequest,
@@ -74,11 +74,15 @@ impl RequestTable {
         entry.record_transmission(entry.flight_at);
         let cookie = self.machines.get(&endpoint).and_then(|machine| machine.get_cookie());
         let cookie = cookie.or(entry.is_complaint().then(Cookie::default));
-        if entry.has_sent_part && entry.can_repeat() {
+        let is_repeat = entry.has_sent_part && entry.can_repeat();
+        if is_repeat {
             self.passes_large_chunks.get_or_insert(false);
         }
         let requests_large_chunks = is_full && self.passes_large_chunks != Some(false);
         entry.has_sent_part |= cookie.is_some();
+        // A repeat starts a new packet, because release 0.4.0 may have replaced the machine.
+        let is_bundled =
+            !is_repeat && self.machines.get(&endpoint).is_some_and(|machine| machine.accepts_bundles);
         let mut send_datagram = |subject, build_request: &dyn Fn(Tag) -> DatagramRequest| {
             let tag = Tag { session: self.session, request: self.generator.random() };
             let lost = self.sent_datagrams.iter_mut().find(|sent| {
@@ -95,7 +99,16 @@ impl RequestTable {
                 accepts_wait: entry.needs_admission || matches!(subject, Subject::Claim),
             });
             timeouts.clock_mut().uplink_mut().record_send(id, datagram.len());
-            self.actions.push_back(Action::SendDatagram { endpoint, datagram });
+            // Only the last packet can take it, because an answer shows that all earlier packets have left.
+            if let Some(Action::SendDatagram { endpoint: other, datagram: packet }) = self.actions.back_mut()
+                && *other == endpoint
+                && is_bundled
+                && let Some(bundle) = extend_bundle(packet, &datagram)
+            {
+                *packet = bundle;
+            } else {
+                self.actions.push_back(Action::SendDatagram { endpoint, datagram });
+            }
             self.sent_datagrams.push(SentDatagram {
                 tag,
                 id,

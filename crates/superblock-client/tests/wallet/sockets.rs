@@ -59,8 +59,10 @@ pub fn listen_as(
             tokio::select! {
                 Ok((stream, _)) = listener.accept() => drop(tokio::spawn(peer.clone().serve_stream(stream))),
                 Ok((length, client)) = socket.recv_from(&mut request) => {
-                    for reply in peer.answer_datagram(&request[..length]).await {
-                        socket.send_to(&reply, client).await.unwrap();
+                    for request in superblock_wire::datagram::split_bundle(&request[..length]) {
+                        for reply in peer.answer_datagram(request).await {
+                            socket.send_to(&reply, client).await.unwrap();
+                        }
                     }
                 }
             }

@@ -300,15 +300,17 @@ struct MemorySocket {
 
 impl DatagramSocket for MemorySocket {
     fn send_datagram(&mut self, address: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
-        let (peer, sender, datagram) =
-            (find_peer(&self.peers, address), self.sender.clone(), datagram.to_vec());
-        let source = address.to_socket_address().unwrap();
-        tokio::spawn(async move {
-            peer.answer_datagram(&datagram)
-                .await
-                .into_iter()
-                .try_for_each(|reply| sender.send((source, reply)))
-        });
+        for datagram in superblock_wire::datagram::split_bundle(datagram) {
+            let (peer, sender, datagram) =
+                (find_peer(&self.peers, address), self.sender.clone(), datagram.to_vec());
+            let source = address.to_socket_address().unwrap();
+            tokio::spawn(async move {
+                peer.answer_datagram(&datagram)
+                    .await
+                    .into_iter()
+                    .try_for_each(|reply| sender.send((source, reply)))
+            });
+        }
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use superblock_checker::recording::{ContactLog, RecordId, get_unix_micros};
 use superblock_client::{DatagramSocket, Environment, io::UdpSockets};
 use superblock_wire::{
     Claim, PeerAddress, RelayedAttestations, Request,
-    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim},
+    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, split_bundle},
     decode,
     message::{ShortHash, shorten_hash},
     relay::{RelayRequest, RelayedClaims, shorten_key},
@@ -224,18 +224,19 @@ impl ObservedSocket {
 impl DatagramSocket for ObservedSocket {
     fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
         let time_us = get_unix_micros();
-        let request = DatagramRequest::decode(datagram);
-        // Any other request can go to an entry, which need not be drawn.
-        match &request {
-            Some(DatagramRequest::Claim { .. }) => {
-                if let Some(index) = self.traffic.address_book.find_index(&shorten_key(&peer.key)) {
-                    self.traffic.contacts.lock().record_request(index, time_us);
+        for request in split_bundle(datagram).filter_map(DatagramRequest::decode) {
+            // Any other request can go to an entry, which need not be drawn.
+            match &request {
+                DatagramRequest::Claim { .. } => {
+                    if let Some(index) = self.traffic.address_book.find_index(&shorten_key(&peer.key)) {
+                        self.traffic.contacts.lock().record_request(index, time_us);
+                    }
                 }
+                DatagramRequest::Relay { request, .. } => self.traffic.add_relay_request(request, time_us),
+                _ => {}
             }
-            Some(DatagramRequest::Relay { request, .. }) => self.traffic.add_relay_request(request, time_us),
-            _ => {}
+            self.requests.push(SentRequest { time_us, peer: peer.clone(), request });
         }
-        self.requests.extend(request.map(|request| SentRequest { time_us, peer: peer.clone(), request }));
         self.inner.send_datagram(peer, datagram)
     }
 

@@ -12,7 +12,7 @@ use superblock_wire::{
     EntryStatus, Request, Ticket,
     datagram::{
         DatagramReply, DatagramRequest, DatagramResponder, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest,
-        Subject, build_single_reply, is_query_request, set_overload_mark, split_body,
+        Subject, build_single_reply, is_query_request, set_overload_mark, split_body, split_bundle,
     },
 };
 
@@ -66,10 +66,10 @@ impl DatagramService {
             has_unread = self.socket.receive_batch(|datagram, path| {
                 match self.links.open_link(&self.socket, datagram, path) {
                     Some(()) => {}
-                    None => {
+                    None => split_bundle(datagram).for_each(|request| {
                         datagram_count += 1;
-                        requests.extend(self.classify_datagram(now, datagram, path));
-                    }
+                        requests.extend(self.classify_datagram(now, request, path));
+                    }),
                 }
             });
             // A request that is served counts with its replies.

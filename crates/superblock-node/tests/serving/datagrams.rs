@@ -159,6 +159,22 @@ async fn an_update_leaves_in_datagrams_of_the_requested_size() {
 }
 
 #[tokio::test]
+async fn each_request_of_a_bundle_is_answered() {
+    let fixture = Fixture::start(create_limits());
+    let client = Client::connect(&fixture).await;
+    let (cookie, tip) =
+        (client.request_claim(None).await.1, get_short_tip(&fixture.build_ancestor_prover(0)));
+    let [first, second] = [1, 2].map(|request| {
+        let range = ByteRange { rounded_height: 0, offset: 0, length: 1 };
+        DatagramRequest::Data { tag: Tag { request, ..TAG }, tip, range, cookie }.encode()
+    });
+    client.socket.send(&extend_bundle(&first, &second).unwrap()).await.unwrap();
+    let replies = [client.receive_reply().await, client.receive_reply().await];
+    assert!(replies.iter().all(|reply| matches!(reply, DatagramReply::Data { .. })), "{replies:?}");
+    assert_ne!(replies[0].get_tag(), replies[1].get_tag());
+}
+
+#[tokio::test]
 async fn a_cookie_fetches_the_updates_of_claimed_tips_and_of_the_last_2k_blocks() {
     let fixture = Fixture::start(create_limits());
     let client = Client::connect(&fixture).await;

@@ -10,6 +10,7 @@ use superblock_wire::{
     StreamHello,
     datagram::{
         DatagramReply, DatagramRequest, LoadReport, Nonce, WitnessId, append_load_reports, get_witness_id,
+        split_bundle,
     },
     decode,
     relay::RelayRequest,
@@ -98,33 +99,35 @@ impl Population<'_> {
             && core.receive_packet(now)
             && !(matches!(packet, Packet::Connect(_)) && core.is_backlog_full());
         let (id, timeout) = match packet {
-            Packet::Datagram(datagram) if is_received => {
-                let (request, flags) =
-                    DatagramRequest::decode_with_flags(&datagram).expect("the client encodes valid requests");
-                let decision = match (&mut core.admission, request.get_cookie()) {
-                    (Some(admission), None) if flags.follows_loss => {
-                        admission.record_unproven_loss(now, phone);
-                        Decision::Invalid
+            Packet::Datagram(packet) if is_received => {
+                for datagram in split_bundle(&packet).map(<[u8]>::to_vec) {
+                    let (request, flags) = DatagramRequest::decode_with_flags(&datagram)
+                        .expect("the client encodes valid requests");
+                    let decision = match (&mut core.admission, request.get_cookie()) {
+                        (Some(admission), None) if flags.follows_loss => {
+                            admission.record_unproven_loss(now, phone);
+                            Decision::Invalid
+                        }
+                        (_, None) => Decision::Invalid,
+                        (None, _) => Decision::Serve,
+                        (Some(admission), _) => admission.admit_datagram(now, phone, &request, flags),
+                    };
+                    if let Some(admission) = core.admission.as_mut().filter(|_| decision != Decision::Serve) {
+                        admission.record_traffic(Traffic::Ungated, 1);
                     }
-                    (_, None) => Decision::Invalid,
-                    (None, _) => Decision::Serve,
-                    (Some(admission), _) => admission.admit_datagram(now, phone, &request, flags),
-                };
-                if let Some(admission) = core.admission.as_mut().filter(|_| decision != Decision::Serve) {
-                    admission.record_traffic(Traffic::Ungated, 1);
-                }
-                match decision {
-                    Decision::Serve => {
-                        core.queue_job(now, JobKind::Data, phone, Job::Datagram { phone, datagram })
+                    match decision {
+                        Decision::Serve => {
+                            core.queue_job(now, JobKind::Data, phone, Job::Datagram { phone, datagram })
+                        }
+                        Decision::Invalid => {
+                            core.queue_job(now, JobKind::Claim, phone, Job::Datagram { phone, datagram })
+                        }
+                        Decision::Wait(ticket) => {
+                            let reply = DatagramReply::Wait { tag: request.get_tag(), ticket }.encode();
+                            core.queue_job(now, JobKind::Data, phone, Job::Wait { phone, reply });
+                        }
+                        Decision::Drop => {}
                     }
-                    Decision::Invalid => {
-                        core.queue_job(now, JobKind::Claim, phone, Job::Datagram { phone, datagram })
-                    }
-                    Decision::Wait(ticket) => {
-                        let reply = DatagramReply::Wait { tag: request.get_tag(), ticket }.encode();
-                        core.queue_job(now, JobKind::Data, phone, Job::Wait { phone, reply });
-                    }
-                    Decision::Drop => {}
                 }
                 return self.schedule_work(node);
             }

@@ -4,6 +4,7 @@
 //! may end in zeros that pay for its reply. Only the [`SignedClaim`] is authenticated; proof data
 //! verifies itself.
 
+mod bundle;
 mod cookie;
 mod flags;
 mod load_report;
@@ -12,6 +13,7 @@ mod query;
 mod responder;
 mod signed_claim;
 
+pub use bundle::{MAXIMUM_BUNDLE_LENGTH, extend_bundle, split_bundle};
 pub use cookie::{
     COOKIE_LIFETIME, Cookie, CookieFields, CookieKey, CookieKind, MAXIMUM_WAIT, TICKET_LIFETIME,
 };
@@ -77,6 +79,7 @@ const RELAY_REQUEST: u8 = 0x14;
 const ATTEST_REQUEST: u8 = 0x16;
 const ATTESTATION_REQUEST: u8 = 0x17;
 const COMPLAINT: u8 = 0x18;
+const BUNDLE: u8 = 0x19;
 /// The first bytes of the requests that need no cookie.
 pub const COOKIELESS_REQUESTS: [u8; 3] = [CLAIM_REQUEST, ATTESTATION_REQUEST, COMPLAINT];
 /// The first byte of padding that makes a claim request without a stripe a [`DatagramRequest::Hello`].

@@ -7,7 +7,7 @@ use superblock_chain::Hash;
 use super::{
     CHUNK_LENGTH, Chunk, Cookie, CookieFields, CookieKey, CookieKind, DatagramReply, DatagramRequest,
     LARGE_CHUNK_LENGTH, LARGE_CHUNKS_LENGTH, MAXIMUM_BODY_LENGTH, MAXIMUM_WAIT, Nonce, STRIPE_LENGTH,
-    SignedClaim, Tag, set_overload_mark,
+    SignedClaim, Tag, set_overload_mark, split_bundle,
 };
 use crate::{
     AdmissionStage, EntryStatus, KeyPair, Ticket, TipSource, encode,
@@ -199,8 +199,20 @@ impl DatagramResponder {
         }
     }
 
-    /// Returns the encoded replies to one `datagram` from `address`: none if it is not a request.
+    /// Returns the encoded replies to one `datagram` from `address`: none if it is neither a request nor a bundle.
     pub fn respond_to_datagram(
+        &self,
+        source: &dyn TipSource,
+        now: Duration,
+        address: SocketAddr,
+        datagram: &[u8],
+    ) -> Vec<Vec<u8>> {
+        split_bundle(datagram)
+            .flat_map(|request| self.respond_to_request(source, now, address, request))
+            .collect()
+    }
+
+    fn respond_to_request(
         &self,
         source: &dyn TipSource,
         now: Duration,

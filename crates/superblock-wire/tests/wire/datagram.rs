@@ -1,5 +1,6 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Hash, Header};
 use superblock_proof::Prover;
 use superblock_wire::{
@@ -7,6 +8,7 @@ use superblock_wire::{
     datagram::*,
     decode, encode, encode_update,
     message::{ShortHash, shorten_hash},
+    relay::RelayRequest,
 };
 
 use crate::fixture::{PROVER, create_key_pair, get_genesis_hash};
@@ -270,5 +272,56 @@ fn flags_change_no_field_of_a_request() {
             assert_eq!(DatagramRequest::decode_with_flags(&datagram), Some((request.clone(), flags)));
             assert_eq!(datagram == request.encode(), flags == RequestFlags::default());
         }
+    }
+}
+
+#[test]
+fn a_bundle_returns_any_requests_with_a_cookie_that_fit_and_gets_their_replies() {
+    let (cookie, mut random) =
+        (request_cookie(&create_responder(0), Duration::ZERO), StdRng::seed_from_u64(1));
+    let respond = |packet: &[u8]| {
+        create_responder(0).respond_to_datagram(&*PROVER, Duration::ZERO, create_address(1), packet)
+    };
+    for _ in 0..200 {
+        let mut build_request = || {
+            let peers = vec![random.random(); random.random_range(0..=32)];
+            let (tag, request) =
+                (Tag { request: random.random(), ..TAG }, RelayRequest { nonce: random.random(), peers });
+            DatagramRequest::Relay { tag, cookie, request }.encode()
+        };
+        let mut requests = vec![build_request()];
+        let mut packet = requests[0].clone();
+        for request in std::iter::repeat_with(build_request) {
+            let Some(bundle) = extend_bundle(&packet, &request) else { break };
+            requests.push(request);
+            packet = bundle;
+            assert!(packet.len() <= MAXIMUM_DATAGRAM_SIZE && DatagramRequest::decode(&packet).is_none());
+            assert_eq!(Vec::from_iter(split_bundle(&packet)), requests);
+            assert_eq!(
+                respond(&packet),
+                Vec::from_iter(requests.iter().flat_map(|request| respond(request)))
+            );
+            assert!(respond(&packet[..packet.len() - 1]).is_empty());
+        }
+        assert_eq!(requests.len(), MAXIMUM_BUNDLE_LENGTH);
+    }
+}
+
+#[test]
+fn a_bundle_that_nests_or_has_a_request_without_a_cookie_or_five_requests_gets_no_reply() {
+    let data =
+        DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie: Cookie::default() }
+            .encode();
+    let claim = DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: None }.encode();
+    let bundle = extend_bundle(&data, &data).unwrap();
+    assert_eq!([extend_bundle(&data, &claim), extend_bundle(&claim, &data)], [None, None]);
+    for (requests, expected_count) in
+        [(vec![&data; 4], 4), (vec![&data; 5], 0), (vec![&data, &claim], 0), (vec![&data, &bundle], 0)]
+    {
+        let packet = [&bundle[..9], &encode(&requests)].concat();
+        let replies =
+            create_responder(0).respond_to_datagram(&*PROVER, Duration::ZERO, create_address(1), &packet);
+        assert_eq!(replies.len(), expected_count);
+        assert!(replies.concat().len() < packet.len());
     }
 }

@@ -171,3 +171,24 @@ fn only_a_hello_reply_with_a_cookie_makes_a_data_request_due() {
         assert_eq!(is_due, expected_is_due, "cookie_byte is {cookie_byte}");
     }
 }
+
+#[test]
+fn only_first_requests_to_a_machine_that_has_sent_a_hello_reply_share_a_packet() {
+    let count_requests = |driver: &mut Driver, id| {
+        driver.table.send(&mut driver.protocol, id, Carrier::Datagram);
+        Vec::from_iter(driver.drain_actions().iter().map(|action| match action {
+            Action::SendDatagram { datagram, .. } => {
+                superblock_wire::datagram::split_bundle(datagram).count()
+            }
+            _ => panic!("{action:?} is no datagram"),
+        }))
+    };
+    let mut driver = Driver::new();
+    driver.greet_machine(build_ticket(1, 0));
+    driver.obtain_cookie(OTHER_MACHINE, 100);
+    let [id, other_id] =
+        [MACHINE, OTHER_MACHINE].map(|endpoint| driver.open_data_request(endpoint, &[QUERY; 6]));
+    assert_eq!(count_requests(&mut driver, id), [4, 2]);
+    assert_eq!(count_requests(&mut driver, id), [1; 6]);
+    assert_eq!(count_requests(&mut driver, other_id), [1; 6]);
+}

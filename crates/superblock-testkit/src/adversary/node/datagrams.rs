@@ -5,7 +5,7 @@ use std::{collections::HashSet, net::SocketAddr, sync::Arc};
 use superblock_client::io::UdpSockets;
 use superblock_wire::{
     PeerAddress,
-    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, PeerRequest},
+    datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, PeerRequest, split_bundle},
 };
 use tokio::{net::UdpSocket, sync::watch, time::sleep};
 
@@ -40,33 +40,46 @@ pub(super) async fn serve_datagrams(socket: UdpSocket, node: Arc<NodeContext>) {
                 continue;
             }
         }
-        let mut source = node.create_source();
-        match DatagramRequest::decode(datagram) {
-            Some(
-                DatagramRequest::Attest { request, .. }
-                | DatagramRequest::Hello { attest: Some(request), .. },
-            ) => {
-                // A hello reply does not wait for the monitors.
-                let is_hello_reply =
-                    |reply: &[u8]| matches!(DatagramReply::decode(reply), Some(DatagramReply::Hello { .. }));
-                send_replies(&socket, sender, &node, node.create_source(), datagram, seed, is_hello_reply)
+        for datagram in split_bundle(datagram) {
+            let mut source = node.create_source();
+            match DatagramRequest::decode(datagram) {
+                Some(
+                    DatagramRequest::Attest { request, .. }
+                    | DatagramRequest::Hello { attest: Some(request), .. },
+                ) => {
+                    // A hello reply does not wait for the monitors.
+                    let is_hello_reply = |reply: &[u8]| {
+                        matches!(DatagramReply::decode(reply), Some(DatagramReply::Hello { .. }))
+                    };
+                    send_replies(
+                        &socket,
+                        sender,
+                        &node,
+                        node.create_source(),
+                        datagram,
+                        seed,
+                        is_hello_reply,
+                    )
                     .await;
-                let (socket, node, datagram) = (socket.clone(), node.clone(), datagram.to_vec());
-                tokio::spawn(async move {
-                    if let Some(relayed) = node.relay_attestations(&request).await {
-                        source.relayed_attestations = relayed;
-                        send_replies(&socket, sender, &node, source, &datagram, seed, |reply| {
-                            !is_hello_reply(reply)
-                        })
-                        .await;
-                    }
-                });
-                continue;
+                    let (socket, node, datagram) = (socket.clone(), node.clone(), datagram.to_vec());
+                    tokio::spawn(async move {
+                        if let Some(relayed) = node.relay_attestations(&request).await {
+                            source.relayed_attestations = relayed;
+                            send_replies(&socket, sender, &node, source, &datagram, seed, |reply| {
+                                !is_hello_reply(reply)
+                            })
+                            .await;
+                        }
+                    });
+                    continue;
+                }
+                Some(DatagramRequest::Attestation { .. }) => {
+                    source.attestation = Some(node.build_attestation())
+                }
+                _ => {}
             }
-            Some(DatagramRequest::Attestation { .. }) => source.attestation = Some(node.build_attestation()),
-            _ => {}
+            send_replies(&socket, sender, &node, source, datagram, seed, |_| true).await;
         }
-        send_replies(&socket, sender, &node, source, datagram, seed, |_| true).await;
     }
 }
 
