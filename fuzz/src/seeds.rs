@@ -94,7 +94,7 @@ fn add_datagram_seeds(add_seed: AddSeed) {
     let mut requests = vec![
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: None },
         DatagramRequest::Claim { tag, nonce: NONCE, stripe: Some(range) },
-        DatagramRequest::Data { tag, tip: [0; 20], range, cookie: Default::default() },
+        DatagramRequest::Data { tag, tip: [0; 20], range, cookie: Default::default(), checksum: None },
         DatagramRequest::Hello { tag, nonce: [0; 16], wait_limit_ms: Some(500), attest: None },
         DatagramRequest::Attestation { tag, nonce: NONCE },
         DatagramRequest::Complaint { tag, complaint: create_complaint(Some(5)).into() },
@@ -111,7 +111,7 @@ fn add_datagram_seeds(add_seed: AddSeed) {
                 let request = Request::Ancestry { stored_height: 20 };
                 requests.push(DatagramRequest::Relay { tag, cookie, request: create_relay_request() });
                 requests.push(DatagramRequest::Attest { tag, cookie, request: create_relay_request() });
-                requests.push(DatagramRequest::Data { tag, tip, range, cookie });
+                requests.push(DatagramRequest::Data { tag, tip, range, cookie, checksum: Some([1, 2]) });
                 requests.push(DatagramRequest::Query { tag, tip, cookie, offset: 1, length: 2000, request });
             }
         }

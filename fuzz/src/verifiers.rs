@@ -79,7 +79,9 @@ pub fn check_ancestry(bytes: &[u8]) {
 
 /// The segment decodes or is refused, and a verified window tells the truth about each stored chain.
 pub fn check_update(bytes: &[u8]) {
-    let Ok(Update { segment, ancestry, later_hashes }) = decode(bytes) else { return };
+    let Ok(mut update) = decode::<Update>(bytes) else { return };
+    update.restore_interlink(HONEST.proof());
+    let Update { segment, ancestry, later_hashes } = update;
     assert!(segment.decode(&CONSENSUS).iter().all(|headers| headers.len() == segment.header_count as usize));
     let Some(ancestry) = ancestry else { return };
     for rival in &*RIVALS {

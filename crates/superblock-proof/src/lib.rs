@@ -34,5 +34,5 @@ pub use proof::Proof;
 pub use proof_header::{Interlink, ProofHeader};
 pub use prover::{MAXIMUM_ARGUMENT_HEADERS, Prover};
 pub use segment::Segment;
-pub use update::{MAXIMUM_UPDATE_LENGTH, Update};
+pub use update::{BlockChecksum, MAXIMUM_UPDATE_LENGTH, Update};
 pub use walk::{HeaderPool, ProofWalk};

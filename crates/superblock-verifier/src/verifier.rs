@@ -684,7 +684,8 @@ impl Verifier {
         body: &[u8],
         header_limit: u16,
     ) -> bool {
-        decode(body).is_ok_and(|update: Update| {
+        decode(body).is_ok_and(|mut update: Update| {
+            self.evidence.stored().inspect(|stored| update.restore_interlink(&stored.proof));
             update.segment.header_count <= header_limit.into() && self.evidence.add_update(peer, tip, update)
         })
     }

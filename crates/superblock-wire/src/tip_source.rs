@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use superblock_chain::{Hash, ReadError, Work};
-use superblock_proof::{Prover, Update};
+use superblock_proof::{BlockChecksum, Prover, Update};
 
 use crate::{
     AdmissionStage, Attestation, Claim, ClaimDetails, Complaint, KnownTip, ProcessId, RelayedAttestations,
@@ -100,10 +100,17 @@ pub trait TipSource {
         (build_claim(&prover, self.is_ready()), build_details(&prover, self.get_list_version()))
     }
 
-    /// Returns [`encode_update`] for `tip`, unless that is unavailable now. `rounded_height` is a
-    /// client's input.
-    fn find_update(&self, tip: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {
-        encode_update(&*self.find_prover(tip)?, rounded_height).ok()
+    /// Returns the encoded [`Update`] for `tip`, unless that is unavailable now. It may be incremental if `checksum` matches.
+    /// `rounded_height` is a client's input.
+    fn find_update(
+        &self,
+        tip: &ShortHash,
+        rounded_height: u64,
+        checksum: Option<BlockChecksum>,
+    ) -> Option<Arc<[u8]>> {
+        let prover = self.find_prover(tip)?;
+        let rounded_height = Update::round_height(prover.view().consensus(), rounded_height);
+        Some(encode(&Update::build_for_checksum(&prover, rounded_height, checksum).ok()?).into())
     }
 
     /// Returns [`encode_query_body`] for `tip`, if the node serves that tip and `request` has a body.

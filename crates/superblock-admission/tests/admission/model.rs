@@ -135,7 +135,7 @@ pub fn create_request(kind: usize, cookie: Cookie) -> DatagramRequest {
             cookie,
             request: RelayRequest { nonce: [0; 16], peers: Vec::new() },
         },
-        1 => DatagramRequest::Data { tag, tip: [0; 20], range, cookie },
+        1 => DatagramRequest::Data { tag, tip: [0; 20], range, cookie, checksum: None },
         _ => DatagramRequest::Query {
             tag,
             tip: [0; 20],

@@ -76,8 +76,13 @@ fn a_terminating_machine_is_unready_and_serves_only_the_admitted_wallet() {
         panic!("expected a hello reply")
     };
     let range = ByteRange { rounded_height: 0, offset: 0, length: 10 };
-    let request =
-        DatagramRequest::Data { tag: Tag::default(), tip: status.tip, range, cookie: status.ticket.cookie };
+    let request = DatagramRequest::Data {
+        tag: Tag::default(),
+        tip: status.tip,
+        range,
+        cookie: status.ticket.cookie,
+        checksum: None,
+    };
 
     process.send_signal(Signal::TERM);
     let public = json!({ "http": machine["public_http"] });

@@ -152,11 +152,12 @@ impl RequestTable {
             };
             let offset = range.start;
             send_datagram(Subject::Part(*index), &|tag| match part.clone() {
-                Part::Update { rounded_height, .. } => DatagramRequest::Data {
+                Part::Update { rounded_height, checksum, .. } => DatagramRequest::Data {
                     tag,
                     tip,
                     range: ByteRange { rounded_height, offset, length },
                     cookie,
+                    checksum,
                 },
                 Part::Relay(request) => DatagramRequest::Relay { tag, cookie, request },
                 Part::Attest(request) => DatagramRequest::Attest { tag, cookie, request },

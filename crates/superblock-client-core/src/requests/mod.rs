@@ -31,7 +31,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{Candidate, ConnectionFailure, Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     Complaint, PublicKey, Request,
-    datagram::{LoadReport, Nonce, SignedClaim},
+    datagram::{BlockChecksum, LoadReport, Nonce, SignedClaim},
     message::ShortHash,
     relay::RelayRequest,
 };
@@ -79,6 +79,7 @@ pub(crate) trait Protocol {
 pub(crate) enum Part {
     Update {
         rounded_height: u64,
+        checksum: Option<BlockChecksum>,
         header_limit: u16,
     },
     Query(Request),

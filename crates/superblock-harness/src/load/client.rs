@@ -195,6 +195,7 @@ impl GroupContext {
             .with_roles(&self.get_roles())
             .with_tickets(phone.tickets.clone());
         drop(addresses);
+        let stored_proof = stored.as_ref().map(|stored| stored.proof.clone());
         let machine = session.create_sync(phone.options.clone(), session.build_candidate_list(), stored);
         let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
         record.end_us = get_unix_micros();
@@ -203,7 +204,8 @@ impl GroupContext {
         (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
         record.queued_ms = outcome.queued_duration.as_millis() as u64;
         record.retry_after_ms = outcome.retry_after.map(|delay| delay.as_millis() as u64);
-        let replies = std::mem::take(&mut *traffic.replies.lock()).finish_replies(observer);
+        let replies =
+            std::mem::take(&mut *traffic.replies.lock()).finish_replies(observer, stored_proof.as_ref());
         record.peers = build_peer_records(outcome.peers, &indexes, &replies);
         record.result = match outcome.result {
             Ok(adopted) => {

@@ -2,7 +2,7 @@
 
 use superblock_chain::BlockReference;
 use superblock_checker::recording::RecordId;
-use superblock_proof::{Segment, Update};
+use superblock_proof::{Proof, Segment, Update};
 use superblock_wire::{
     Claim, Response,
     datagram::Chunk,
@@ -20,11 +20,14 @@ pub(super) enum Body {
 }
 
 impl Body {
-    fn decode_segments(self, bytes: &[u8]) -> Vec<Segment> {
+    fn decode_segments(self, bytes: &[u8], stored: Option<&Proof>) -> Vec<Segment> {
         let get_segment =
             |response| if let Response::Segment { segment, .. } = response { Some(segment) } else { None };
         match self {
-            Self::Update { .. } => Vec::from_iter(decode::<Update>(bytes).map(|update| update.segment)),
+            Self::Update { .. } => Vec::from_iter(decode::<Update>(bytes).map(|mut update| {
+                stored.inspect(|stored| update.restore_interlink(stored));
+                update.segment
+            })),
             Self::Proof { .. } => {
                 decode::<Vec<Response>>(bytes).into_iter().flatten().filter_map(get_segment).collect()
             }
@@ -105,7 +108,11 @@ impl SyncReplies {
 
     /// Returns each reply with its peer. A segment of a complete body counts for each peer that sent a part
     /// of that body. One that does not end in its tip counts only if one peer sent all of it.
-    pub(super) fn finish_replies(mut self, observer: &Observer) -> Vec<(usize, RecordId)> {
+    pub(super) fn finish_replies(
+        mut self,
+        observer: &Observer,
+        stored: Option<&Proof>,
+    ) -> Vec<(usize, RecordId)> {
         let mut chunks = std::mem::take(&mut self.chunks);
         let identify_body =
             |received: &ReceivedChunk| (received.tip, received.body, received.chunk.body_length);
@@ -117,7 +124,7 @@ impl SyncReplies {
                 continue;
             };
             let has_one_author = chunks.iter().all(|other| other.peer == chunks[0].peer);
-            for segment in chunks[0].body.decode_segments(&bytes) {
+            for segment in chunks[0].body.decode_segments(&bytes, stored) {
                 let observation = observer.observe_segment(tip, &segment);
                 if let Some((id, _)) = observation.filter(|(_, ends_in_tip)| *ends_in_tip || has_one_author) {
                     chunks.iter().for_each(|received| self.add_id(received.peer, id));
@@ -161,7 +168,7 @@ mod tests {
             replies.add_chunk(*peer, tip, body, Chunk { body_length, offset, bytes: half.to_vec() });
         }
         let mut authors: Vec<_> =
-            replies.finish_replies(&observer)[1..].iter().map(|(peer, _)| *peer).collect();
+            replies.finish_replies(&observer, None)[1..].iter().map(|(peer, _)| *peer).collect();
         authors.dedup();
         authors
     }

@@ -160,8 +160,10 @@ impl FloodKind {
         let range = ByteRange { rounded_height: stored_height, offset: 0, length: u32::MAX };
         match self {
             Self::UdpClaim => DatagramRequest::Claim { tag, nonce: random(), stripe: Some(range) },
-            Self::UdpWrongCookie => DatagramRequest::Data { tag, tip, range, cookie: Cookie::default() },
-            _ => DatagramRequest::Data { tag, tip, range, cookie },
+            Self::UdpWrongCookie => {
+                DatagramRequest::Data { tag, tip, range, cookie: Cookie::default(), checksum: None }
+            }
+            _ => DatagramRequest::Data { tag, tip, range, cookie, checksum: None },
         }
     }
 }

@@ -252,10 +252,10 @@ impl DatagramService {
                 DatagramRequest::Claim { stripe: Some(range), .. }
                     if builds_stripes && source.is_recent(range.rounded_height) =>
                 {
-                    source.load_update(source.get_current_tip(), range.rounded_height)
+                    source.load_update(source.get_current_tip(), range.rounded_height, None)
                 }
-                DatagramRequest::Data { tip, range, .. } if class == Class::Admitted => {
-                    source.load_update(tip, range.rounded_height)
+                DatagramRequest::Data { tip, range, checksum, .. } if class == Class::Admitted => {
+                    source.load_update(tip, range.rounded_height, checksum)
                 }
                 DatagramRequest::Complaint { ref complaint, .. } => {
                     self.server

@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Instant};
 
 use superblock_chain::{ChainView, Hash, ReadError};
-use superblock_proof::{Prover, Update};
+use superblock_proof::{BlockChecksum, Prover, Update};
 use superblock_wire::{
     Attestation, KnownTip, ProcessId, Request, RespondError, TipSource,
     datagram::encode_query_body,
-    encode_update,
+    encode,
     message::{ShortHash, shorten_hash},
 };
 
@@ -21,6 +21,8 @@ pub(super) const RECENT_BLOCK_COUNT: u64 = 1 << 16;
 struct UpdateKey {
     tip: ShortHash,
     rounded_height: u64,
+    /// Set for an incremental update.
+    checksum: Option<BlockChecksum>,
 }
 
 pub(super) struct Caches {
@@ -66,11 +68,16 @@ impl NodeSource {
     }
 
     /// Heights far above the tip all give the same empty update, and share one key.
-    fn create_update_key(&self, tip: ShortHash, stored_height: u64) -> UpdateKey {
+    fn create_update_key(
+        &self,
+        tip: ShortHash,
+        stored_height: u64,
+        checksum: Option<BlockChecksum>,
+    ) -> UpdateKey {
         let consensus = self.snapshot.view().consensus();
         let tip_height = self.find_prover(&tip).map_or(self.snapshot.tip(), |prover| prover.tip()).height;
         let height = stored_height.min(tip_height + 2 * consensus.suffix_length());
-        UpdateKey { tip, rounded_height: Update::round_height(consensus, height) }
+        UpdateKey { tip, rounded_height: Update::round_height(consensus, height), checksum }
     }
 
     /// Height 0 stands for a new client, which needs no history.
@@ -84,11 +91,25 @@ impl NodeSource {
     }
 
     /// Puts the update in its cache, if the node serves `tip`.
-    pub(super) fn load_update(&self, tip: ShortHash, stored_height: u64) -> Result<(), ReadError> {
+    pub(super) fn load_update(
+        &self,
+        tip: ShortHash,
+        stored_height: u64,
+        checksum: Option<BlockChecksum>,
+    ) -> Result<(), ReadError> {
         let Some(prover) = self.load_prover(&tip)? else { return Ok(()) };
-        let (key, caches) = (self.create_update_key(tip, stored_height), &self.server.caches);
+        let (mut key, caches) = (self.create_update_key(tip, stored_height, checksum), &self.server.caches);
+        if self.find_cached_update(&key).is_some() {
+            return Ok(());
+        }
+        // All checksums that do not match share one key.
+        key.checksum = Update::match_checksum(&prover, key.rounded_height, checksum)?;
         if self.find_cached_update(&key).is_none() {
-            let update = encode_update(&prover, key.rounded_height)?;
+            let update = Arc::<[u8]>::from(encode(&Update::build_for_checksum(
+                &prover,
+                key.rounded_height,
+                key.checksum,
+            )?));
             let is_recent = tip == self.get_current_tip() && self.is_recent(key.rounded_height);
             let cache = if is_recent { &caches.recent_updates } else { &caches.other_updates };
             cache.insert_value(key, update.clone(), update.len());
@@ -165,7 +186,14 @@ impl TipSource for NodeSource {
         body.ok()?
     }
 
-    fn find_update(&self, tip: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {
-        self.find_cached_update(&self.create_update_key(*tip, rounded_height))
+    fn find_update(
+        &self,
+        tip: &ShortHash,
+        rounded_height: u64,
+        checksum: Option<BlockChecksum>,
+    ) -> Option<Arc<[u8]>> {
+        let key = self.create_update_key(*tip, rounded_height, checksum);
+        self.find_cached_update(&key)
+            .or_else(|| self.find_cached_update(&UpdateKey { checksum: None, ..key }))
     }
 }

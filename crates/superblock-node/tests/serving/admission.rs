@@ -30,7 +30,13 @@ async fn send_hello(client: &Client<'_>) -> EntryStatus {
 /// Returns the new ticket, or `None` if the request is served.
 async fn request_data(client: &Client<'_>, status: EntryStatus, follows_loss: bool) -> Option<Ticket> {
     let range = ByteRange { rounded_height: 0, offset: 0, length: 10 };
-    let request = DatagramRequest::Data { tag: TAG, tip: status.tip, range, cookie: status.ticket.cookie };
+    let request = DatagramRequest::Data {
+        tag: TAG,
+        tip: status.tip,
+        range,
+        cookie: status.ticket.cookie,
+        checksum: None,
+    };
     match DatagramReply::decode(&send_request(client, request, follows_loss).await) {
         Some(DatagramReply::Wait { ticket, .. }) => Some(ticket),
         Some(DatagramReply::Data { .. }) => None,

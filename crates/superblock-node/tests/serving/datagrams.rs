@@ -9,7 +9,7 @@ use std::{
 use futures_util::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_node::server::{ServerLimits, ServerSockets};
-use superblock_proof::Prover;
+use superblock_proof::{Prover, Update};
 use superblock_wire::{
     Claim, Request, build_claim, build_details, build_responses,
     datagram::*,
@@ -71,7 +71,7 @@ impl<'a> Client<'a> {
     /// Returns the whole update, or `None` if it is unavailable.
     async fn request_update(&self, tip: ShortHash, rounded_height: u64, cookie: Cookie) -> Option<Vec<u8>> {
         let range = ByteRange { rounded_height, offset: 0, length: u32::MAX };
-        self.request_body(DatagramRequest::Data { tag: TAG, tip, range, cookie }).await
+        self.request_body(DatagramRequest::Data { tag: TAG, tip, range, cookie, checksum: None }).await
     }
 
     pub async fn request_body(&self, request: DatagramRequest) -> Option<Vec<u8>> {
@@ -149,13 +149,36 @@ async fn an_update_leaves_in_datagrams_of_the_requested_size() {
     let (tip, update) = (get_short_tip(&prover), encode_update(&prover, 0).unwrap());
     for (length, size) in [(LARGE_CHUNKS_LENGTH, 1372), (MAXIMUM_BODY_LENGTH, 1200)] {
         let range = ByteRange { rounded_height: 0, offset: 0, length };
-        client.socket.send(&DatagramRequest::Data { tag: TAG, tip, range, cookie }.encode()).await.unwrap();
+        client
+            .socket
+            .send(&DatagramRequest::Data { tag: TAG, tip, range, cookie, checksum: None }.encode())
+            .await
+            .unwrap();
         let expected = Vec::from_iter(split_body(TAG, &update, 0, length).map(|reply| reply.encode()));
         assert_eq!(expected[1].len(), size);
         for datagram in expected {
             assert_eq!(client.receive_datagram().await, datagram);
         }
     }
+}
+
+#[tokio::test]
+async fn only_a_matching_checksum_gets_an_incremental_update_and_the_others_share_one() {
+    let fixture = Fixture::start(create_limits());
+    let client = Client::connect(&fixture).await;
+    let (cookie, prover) = (client.request_claim(None).await.1, fixture.build_ancestor_prover(0));
+    let stored = fixture.build_ancestor_prover(100);
+    let rounded_height = Update::round_height(&fixture.consensus, stored.tip().height);
+    let [first, second] = Update::find_checksum(&fixture.consensus, stored.proof(), rounded_height).unwrap();
+    let (tip, range) = (get_short_tip(&prover), ByteRange { rounded_height, offset: 0, length: u32::MAX });
+    for checksum in [Some([!first, second]), Some([first, second]), Some([first, !second]), None] {
+        let body =
+            client.request_body(DatagramRequest::Data { tag: TAG, tip, range, cookie, checksum }).await;
+        let expected = Update::build_for_checksum(&prover, rounded_height, checksum).unwrap();
+        assert_eq!(expected.segment.interlink.is_empty(), checksum == Some([first, second]));
+        assert_eq!(body, Some(encode(&expected)));
+    }
+    assert_eq!(fixture.read_counter("update_builds").await, 2);
 }
 
 #[tokio::test]
@@ -166,7 +189,7 @@ async fn each_request_of_a_bundle_is_answered() {
         (client.request_claim(None).await.1, get_short_tip(&fixture.build_ancestor_prover(0)));
     let [first, second] = [1, 2].map(|request| {
         let range = ByteRange { rounded_height: 0, offset: 0, length: 1 };
-        DatagramRequest::Data { tag: Tag { request, ..TAG }, tip, range, cookie }.encode()
+        DatagramRequest::Data { tag: Tag { request, ..TAG }, tip, range, cookie, checksum: None }.encode()
     });
     client.socket.send(&extend_bundle(&first, &second).unwrap()).await.unwrap();
     let replies = [client.receive_reply().await, client.receive_reply().await];
@@ -268,7 +291,7 @@ fn create_hostile_datagram(random: &mut StdRng, request: u32, tip: ShortHash) ->
     let tip = [tip, tip, random.random()][random.random_range(0..3)];
     let request = match random.random() {
         true => DatagramRequest::Claim { tag, nonce: random.random(), stripe: Some(range) },
-        false => DatagramRequest::Data { tag, tip, range, cookie: Cookie::default() },
+        false => DatagramRequest::Data { tag, tip, range, cookie: Cookie::default(), checksum: None },
     };
     let mut datagram = request.encode();
     let index = random.random_range(9..datagram.len());

@@ -1,5 +1,5 @@
 use superblock_chain::{ChainView, Hash, Header, MemoryChain};
-use superblock_proof::{MAXIMUM_UPDATE_LENGTH, Proof, ProofError, Update};
+use superblock_proof::{HeaderPool, MAXIMUM_UPDATE_LENGTH, Proof, ProofError, ProofWalk, Update};
 
 use crate::fixture::{
     append_shared_block, build_proof, build_prover, create_chain, extend_chain, fork_chain, mutate_value,
@@ -41,6 +41,37 @@ fn one_update_serves_every_stored_tip_of_its_window() {
             );
         }
     }
+}
+
+#[test]
+fn an_incremental_update_completes_the_proof_of_any_client_whose_checksum_matches() {
+    let mut match_count = 0;
+    for (m, k) in [(1, 1), (2, 5), (2, 16), (3, 18), (6, 8)] {
+        let chain = extend_chain(create_chain(m, k), 300, 1);
+        let (consensus, prover) = (chain.consensus(), build_prover(&chain));
+        for (fork_height, branch_length) in
+            (1..300).flat_map(|height| [0, 1, 6].map(|length| (height, length)))
+        {
+            let stored = build_proof(&extend_chain(fork_chain(&chain, fork_height), branch_length, 2));
+            let rounded_height = Update::round_height(consensus, fork_height + branch_length);
+            let checksum = Update::find_checksum(consensus, &stored, rounded_height);
+            let mut update = Update::build_for_checksum(&prover, rounded_height, checksum).unwrap();
+            if checksum.is_none() || rounded_height > fork_height {
+                assert_eq!(update, Update::build(&prover, rounded_height).unwrap());
+                continue;
+            }
+            assert!(update.segment.interlink.is_empty());
+            update.restore_interlink(&stored);
+            let headers = update.segment.decode(consensus).unwrap();
+            assert_eq!(headers, prover.proof().get_headers_after(rounded_height));
+            let mut walk = ProofWalk::new(consensus, prover.tip().hash);
+            walk.accept_headers(consensus, 0, &headers).unwrap();
+            walk.extend_from_pool(consensus, &HeaderPool::new(Some(stored))).unwrap();
+            assert_eq!(walk.to_proof().as_ref(), Ok(prover.proof()), "m {m}, k {k}, height {fork_height}");
+            match_count += 1;
+        }
+    }
+    assert!(match_count > 2000, "{match_count}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use superblock_chain::Hash;
-use superblock_proof::{Prover, Update};
+use superblock_proof::{BlockChecksum, Prover, Update};
 use superblock_wire::{
     Attestation, Claim, ClaimDetails, KeyPair, MAXIMUM_LIST_VERSION, RelayedAttestations, TipSource,
     datagram::SignedClaim,
@@ -120,8 +120,14 @@ impl TipSource for HostileSource {
         }
     }
 
-    fn find_update(&self, hash: &ShortHash, rounded_height: u64) -> Option<Arc<[u8]>> {
-        let mut update = Update::build(&*self.find_prover(hash)?, rounded_height).ok()?;
+    fn find_update(
+        &self,
+        hash: &ShortHash,
+        rounded_height: u64,
+        checksum: Option<BlockChecksum>,
+    ) -> Option<Arc<[u8]>> {
+        let mut update =
+            Update::build_for_checksum(&*self.find_prover(hash)?, rounded_height, checksum).ok()?;
         if self.adversary().fault() == Fault::WithholdAncestry {
             (update.ancestry, update.later_hashes) = (None, Vec::new());
         }

@@ -29,7 +29,7 @@ pub use responder::{DatagramResponder, build_single_reply, split_body};
 use serde::{Deserialize, Serialize};
 pub(crate) use signed_claim::ClaimSignature;
 pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, SignedClaim};
-pub use superblock_proof::MAXIMUM_UPDATE_LENGTH;
+pub use superblock_proof::{BlockChecksum, MAXIMUM_UPDATE_LENGTH};
 
 pub use crate::nonce_tree::Nonce;
 use crate::{
@@ -158,6 +158,8 @@ pub enum DatagramRequest {
         range: ByteRange,
         /// From a recent claim of the same machine to the same address.
         cookie: Cookie,
+        /// Permits an incremental update. Release 0.4.0 reads it as padding.
+        checksum: Option<BlockChecksum>,
     },
     /// Answered like [`Self::Data`], with the body of [`encode_query_body`]. The encoded query must fit
     /// in [`MAXIMUM_DATAGRAM_SIZE`].
@@ -368,8 +370,11 @@ impl DatagramRequest {
     pub fn encode(&self) -> Vec<u8> {
         let mut datagram = match *self {
             Self::Claim { tag, nonce, stripe } => encode_datagram(CLAIM_REQUEST, tag, &(nonce, stripe)),
-            Self::Data { tag, tip, range, cookie } => {
-                encode_datagram(DATA_REQUEST, tag, &(Some(tip), range, Some(cookie)))
+            Self::Data { tag, tip, range, cookie, checksum } => {
+                let mut datagram = encode_datagram(DATA_REQUEST, tag, &(Some(tip), range, Some(cookie)));
+                // The last byte of padding is read as the flags.
+                datagram.extend(checksum.into_iter().flat_map(|[first, second]| [first, second, 0]));
+                datagram
             }
             Self::Relay { tag, cookie, ref request } => {
                 encode_datagram(RELAY_REQUEST, tag, &(cookie, request))
@@ -416,7 +421,9 @@ impl DatagramRequest {
             (DATA_REQUEST, tag, fields) => {
                 let ((tip, range, cookie), padding): ((Option<_>, _, Option<_>), _) =
                     postcard::take_from_bytes(fields).ok()?;
-                (Self::Data { tag, tip: tip?, range, cookie: cookie? }, padding)
+                let checksum =
+                    padding.first_chunk().copied().filter(|_| padding.len() > size_of::<BlockChecksum>());
+                (Self::Data { tag, tip: tip?, range, cookie: cookie?, checksum }, padding)
             }
             (QUERY_REQUEST, tag, fields) => {
                 let ((tip, cookie, offset, length, request), padding) =

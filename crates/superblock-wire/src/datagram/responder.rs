@@ -139,7 +139,7 @@ impl DatagramResponder {
                     let signed = signed_claims.next().expect("each nonce was signed");
                     let stripe = stripe.filter(|_| signed.known_tips.is_empty()).and_then(|range| {
                         let tip = shorten_hash(&signed.claim.tip.compute_hash());
-                        let update = source.find_update(&tip, range.rounded_height)?;
+                        let update = source.find_update(&tip, range.rounded_height, None)?;
                         split_into_chunks(&update, range.offset, range.length.min(STRIPE_LENGTH)).next()
                     });
                     send_reply(index, DatagramReply::Claim { tag, signed, cookie: create_cookie(), stripe });
@@ -188,8 +188,8 @@ impl DatagramResponder {
                 DatagramRequest::Attest { ref request, .. } => {
                     send_body(Some(&encode(&source.relay_attestations(request))), 0, MAXIMUM_BODY_LENGTH)
                 }
-                DatagramRequest::Data { tip, range, .. } => {
-                    let update = source.find_update(&tip, range.rounded_height);
+                DatagramRequest::Data { tip, range, checksum, .. } => {
+                    let update = source.find_update(&tip, range.rounded_height, checksum);
                     send_body(update.as_deref(), range.offset, range.length);
                 }
                 DatagramRequest::Query { tip, offset, length, ref request, .. } => {

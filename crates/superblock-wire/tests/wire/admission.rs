@@ -48,7 +48,7 @@ fn send_hello(stage: AdmissionStage, wait_limit_ms: Option<u32>) -> Option<Entry
 
 fn encode_data_request(status: EntryStatus, accepts_wait: bool) -> Vec<u8> {
     let range = ByteRange { rounded_height: 0, offset: 0, length: 10 };
-    DatagramRequest::Data { tag: TAG, tip: status.tip, range, cookie: status.ticket.cookie }
+    DatagramRequest::Data { tag: TAG, tip: status.tip, range, cookie: status.ticket.cookie, checksum: None }
         .encode_with_flags(RequestFlags { accepts_wait, ..RequestFlags::default() })
 }
 

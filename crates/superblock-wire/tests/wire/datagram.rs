@@ -116,7 +116,7 @@ impl TipSource for LargestSource {
         (claim, ClaimDetails { list_version: limit, ..details })
     }
 
-    fn find_update(&self, _: &[u8; 20], _: u64) -> Option<Arc<[u8]>> {
+    fn find_update(&self, _: &[u8; 20], _: u64, _: Option<BlockChecksum>) -> Option<Arc<[u8]>> {
         Some(vec![0; MAXIMUM_UPDATE_LENGTH as usize].into())
     }
 }
@@ -127,7 +127,7 @@ fn no_request_without_a_valid_cookie_is_amplified_and_the_largest_claim_fills_a_
     for length in (0..=STRIPE_LENGTH + 1).chain([u32::MAX]) {
         let (range, tip, cookie) = (ByteRange { length, ..WHOLE_PROOF }, get_tip(), Cookie::default());
         requests.push(DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: Some(range) });
-        requests.push(DatagramRequest::Data { tag: TAG, tip, range, cookie });
+        requests.push(DatagramRequest::Data { tag: TAG, tip, range, cookie, checksum: None });
         requests.push(DatagramRequest::Query {
             tag: TAG,
             tip,
@@ -167,6 +167,7 @@ fn a_range_is_clipped_to_its_body() {
         tip,
         range: ByteRange { offset, length, ..WHOLE_PROOF },
         cookie,
+        checksum: None,
     });
     let body = encode(&build_responses(&PROVER, true, &PROOF_REQUEST).unwrap());
     assert_ranges_are_clipped(&body, |offset, length| DatagramRequest::Query {
@@ -247,7 +248,9 @@ fn a_chunk_outside_its_body_does_not_decode() {
 #[test]
 fn a_cookie_binds_the_address_and_the_machine_and_expires() {
     let cookie = request_cookie(&create_responder(0), COOKIE_LIFETIME / 2);
-    let request = DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie }.encode();
+    let request =
+        DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie, checksum: None }
+            .encode();
     for (secret_byte, address, now, is_valid) in [
         (0, create_address(1), COOKIE_LIFETIME * 3 / 2 - Duration::from_secs(1), true),
         (0, create_address(1), COOKIE_LIFETIME * 3 / 2, false),
@@ -264,7 +267,7 @@ fn a_cookie_binds_the_address_and_the_machine_and_expires() {
 fn flags_change_no_field_of_a_request() {
     let claim = DatagramRequest::Claim { tag: TAG, nonce: [255; 16], stripe: None };
     let cookie = decode(&[255; 8]).unwrap();
-    let data = DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie };
+    let data = DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie, checksum: None };
     for (request, accepts_overload_mark) in [(&claim, true), (&claim, false), (&data, false)] {
         for (follows_loss, accepts_wait) in [(false, false), (true, false), (false, true)] {
             let flags = RequestFlags { accepts_overload_mark, follows_loss, accepts_wait };
@@ -309,9 +312,14 @@ fn a_bundle_returns_any_requests_with_a_cookie_that_fit_and_gets_their_replies()
 
 #[test]
 fn a_bundle_that_nests_or_has_a_request_without_a_cookie_or_five_requests_gets_no_reply() {
-    let data =
-        DatagramRequest::Data { tag: TAG, tip: get_tip(), range: WHOLE_PROOF, cookie: Cookie::default() }
-            .encode();
+    let data = DatagramRequest::Data {
+        tag: TAG,
+        tip: get_tip(),
+        range: WHOLE_PROOF,
+        cookie: Cookie::default(),
+        checksum: None,
+    }
+    .encode();
     let claim = DatagramRequest::Claim { tag: TAG, nonce: [0; 16], stripe: None }.encode();
     let bundle = extend_bundle(&data, &data).unwrap();
     assert_eq!([extend_bundle(&data, &claim), extend_bundle(&claim, &data)], [None, None]);
@@ -323,5 +331,27 @@ fn a_bundle_that_nests_or_has_a_request_without_a_cookie_or_five_requests_gets_n
             create_responder(0).respond_to_datagram(&*PROVER, Duration::ZERO, create_address(1), &packet);
         assert_eq!(replies.len(), expected_count);
         assert!(replies.concat().len() < packet.len());
+    }
+}
+
+#[test]
+fn a_checksum_is_padding_and_leaves_the_last_byte_to_the_flags() {
+    let create_request = |checksum| DatagramRequest::Data {
+        tag: TAG,
+        tip: get_tip(),
+        range: WHOLE_PROOF,
+        cookie: Cookie::default(),
+        checksum,
+    };
+    for checksum in (0..=u16::MAX).step_by(257).map(|value| Some(value.to_be_bytes())).chain([None]) {
+        for (follows_loss, accepts_wait) in [(false, false), (true, false), (false, true)] {
+            let flags = RequestFlags { follows_loss, accepts_wait, ..RequestFlags::default() };
+            let datagram = create_request(checksum).encode_with_flags(flags);
+            assert!(datagram.starts_with(&create_request(None).encode()));
+            assert_eq!(
+                DatagramRequest::decode_with_flags(&datagram),
+                Some((create_request(checksum), flags))
+            );
+        }
     }
 }

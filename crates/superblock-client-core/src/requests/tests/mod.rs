@@ -18,7 +18,7 @@ const OTHER_MACHINE: Endpoint = Endpoint { peer: 0, replica: 1 };
 const TIMEOUT: Duration = Duration::from_secs(5);
 const NONCE: Nonce = [7; 16];
 const QUERY: Part = Part::Query(Request::Details);
-const UPDATE: Part = Part::Update { rounded_height: 16, header_limit: 100 };
+const UPDATE: Part = Part::Update { rounded_height: 16, checksum: None, header_limit: 100 };
 /// A response that ends its attempt and leaves its request open.
 const UNKNOWN_TIP: &[u8] = b"unknown tip";
 

@@ -3,13 +3,15 @@
 
 use std::time::Duration;
 
-use superblock_proof::Update;
 use superblock_verifier::{Endpoint, RequestId, TipIndex};
 use superblock_wire::message::{ShortHash, shorten_hash};
 
-use super::{rounds::get_header_limit, state::SyncState};
+use super::{
+    rounds::{build_update_part, get_header_limit},
+    state::SyncState,
+};
 use crate::{
-    requests::{Entry, Part, PlainRequest},
+    requests::{Entry, PlainRequest},
     scheduler::{BUSY_DELAY, Need, Priority, Scheduler},
     sync::plan::{Plan, ProofExtent},
 };
@@ -30,9 +32,7 @@ pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
         Some((endpoint, machine.greeting?.tip?)).filter(|_| machine.has_datagram_answer)
     });
     let Some((endpoint, tip)) = hint.filter(|(_, tip)| Some(*tip) != stored_tip) else { return };
-    let rounded_height =
-        Update::round_height(evidence.consensus(), evidence.get_stored_height().unwrap_or(0));
-    let part = Some((tip, Part::Update { rounded_height, header_limit: u16::MAX }));
+    let part = Some((tip, build_update_part(evidence, evidence.get_stored_height().unwrap_or(0), u16::MAX)));
     let request = PlainRequest::Data { message: None, part };
     let id = state.table.insert_plain(state.verifier.timeouts_mut(), endpoint, request, true);
     state.prefetch = Some(Prefetch { id, endpoint, tip });

@@ -136,7 +136,7 @@ impl RandomPolicy {
             proof: random.random_bool(0.3).then_some(range),
             needs_ancestry: random.random(),
         };
-        let update = Part::Update { rounded_height, header_limit: u16::MAX };
+        let update = Part::Update { rounded_height, checksum: None, header_limit: u16::MAX };
         state.open_round(endpoint, tip, &round, None, random.random_bool(0.1).then_some(update));
     }
 }

@@ -479,9 +479,16 @@ fn select_proof_range(
     };
     let is_update =
         extent >= ProofExtent::Prefetch && download_count == 0 && headers.len() <= suffix_length.into();
-    let update = Part::Update {
-        rounded_height: Update::round_height(consensus, shared_height),
-        header_limit: whole_limit,
-    };
-    (ProofRange { after_height, header_limit }, is_update.then_some(update))
+    (
+        ProofRange { after_height, header_limit },
+        is_update.then(|| build_update_part(evidence, shared_height, whole_limit)),
+    )
+}
+
+pub(super) fn build_update_part(evidence: &Evidence, shared_height: u64, header_limit: u16) -> Part {
+    let rounded_height = Update::round_height(evidence.consensus(), shared_height);
+    let checksum = evidence
+        .stored()
+        .and_then(|stored| Update::find_checksum(evidence.consensus(), &stored.proof, rounded_height));
+    Part::Update { rounded_height, checksum, header_limit }
 }

@@ -151,7 +151,8 @@ fn every_datagram_fault_changes_the_impostors_replies_or_its_streams() {
     else {
         panic!("expected a claim")
     };
-    let requests = [claim_request, DatagramRequest::Data { tag, tip, range, cookie }.encode()];
+    let requests =
+        [claim_request, DatagramRequest::Data { tag, tip, range, cookie, checksum: None }.encode()];
     let honest_replies = requests.each_ref().map(|request| {
         Vec::from_iter(respond_honestly(request).into_iter().map(|reply| (Duration::ZERO, reply)))
     });
