@@ -56,7 +56,7 @@ def split_bundle(packet: bytes) -> list[bytes]:
     if not packet.startswith(bytes([BUNDLE])):
         return [packet]
     reader = Reader(packet[HEADER_BYTES:])
-    return [reader.read_bytes(reader.read_varint()) for _ in range(reader.read_varint())]
+    return [reader.read_bytes(reader.read_varint(64)) for _ in range(reader.read_varint(64))]
 
 
 def read_connect_time(writer: asyncio.StreamWriter) -> float:

@@ -13,7 +13,7 @@ pub(super) const SCREEN_SAMPLE_COUNT: usize = 12;
 pub(super) const FIRST_SAMPLE_COUNT: usize = 4;
 /// The further samples of a leader whose superblocks do not beat a rival's.
 const LOW_SCORE_SAMPLE_COUNT: usize = 64;
-/// The blocks by which an interpolation of work errs, besides a 16th of the distance, if the hash rate swings by a quarter daily.
+/// The blocks by which an interpolation of work errs, besides a quarter of the distance, if the hash rate swings by a quarter.
 const INTERPOLATION_MARGIN: u64 = 128;
 
 /// Returns whether `tip` has answered all its samples, and at least those of one screen.
@@ -130,7 +130,7 @@ impl Planner<'_> {
         {
             let mean_work = next.work.saturating_sub(start.work) as f64 / (next.height - start.height) as f64;
             let distance = (common_height - start.height).min(next.height - common_height);
-            let margin = distance.min(distance / 16 + INTERPOLATION_MARGIN);
+            let margin = distance.min(distance / 4 + INTERPOLATION_MARGIN);
             start.work += ((common_height - start.height - margin) as f64 * mean_work) as Work;
         }
         Requirement { start, ..*requirement }
