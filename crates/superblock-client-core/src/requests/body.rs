@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use superblock_wire::datagram::{CHUNK_LENGTH, Chunk, LARGE_CHUNK_LENGTH, MAXIMUM_BODY_LENGTH};
+use superblock_wire::datagram::{
+    CHUNK_LENGTH, Chunk, LARGE_CHUNK_LENGTH, LARGE_CHUNKS_LENGTH, MAXIMUM_BODY_LENGTH,
+};
 
 /// What a chunk has done to its [`Body`].
 pub(crate) enum Insertion {
@@ -17,58 +19,54 @@ pub(crate) enum Insertion {
 pub(crate) struct Body {
     /// Empty until the first chunk tells the length.
     pub(crate) bytes: Vec<u8>,
-    /// One bit for each [`CHUNK_LENGTH`] bytes that have not all arrived.
+    /// `None` until a chunk with bytes has arrived.
+    chunk_length: Option<u32>,
+    /// One bit for each chunk that has not arrived.
     missing_chunks: u64,
-    /// One bit for each chunk of [`LARGE_CHUNK_LENGTH`] that has arrived.
-    large_chunks: u64,
-    pub(super) has_last_chunk: bool,
 }
 
 impl Body {
-    /// Returns the smallest range that contains all missing bytes.
-    pub(super) fn find_missing_range(&self) -> Range<u32> {
-        match self.missing_chunks {
-            0 => 0..MAXIMUM_BODY_LENGTH,
-            bits => bits.trailing_zeros() * CHUNK_LENGTH..(bits.ilog2() + 1) * CHUNK_LENGTH,
+    /// Returns the smallest range that contains all missing bytes, and the length of the chunks in which to request it.
+    pub(super) fn find_missing_range(&self, allows_large_chunks: bool) -> (Range<u32>, u32) {
+        let bits = self.missing_chunks;
+        match self.chunk_length.filter(|length| *length == CHUNK_LENGTH || allows_large_chunks) {
+            Some(length) => (bits.trailing_zeros() * length..(bits.ilog2() + 1) * length, length),
+            None if allows_large_chunks => (0..LARGE_CHUNKS_LENGTH, LARGE_CHUNK_LENGTH),
+            None => (0..MAXIMUM_BODY_LENGTH, CHUNK_LENGTH),
         }
     }
 
+    pub(super) fn has_last_chunk(&self) -> bool {
+        self.find_missing_range(true).0.end < self.bytes.len() as u32
+    }
+
     pub(crate) fn insert_chunk(&mut self, Chunk { body_length, offset, bytes }: &Chunk) -> Insertion {
-        let is_probe = bytes.is_empty() && *offset == 0 && *body_length > 0;
+        let is_first = self.bytes.is_empty();
+        if bytes.is_empty() && *offset == 0 && *body_length > 0 {
+            self.bytes.resize(if is_first { *body_length as usize } else { self.bytes.len() }, 0);
+            return if is_first { Insertion::Partial } else { Insertion::Duplicate };
+        }
         let chunk_length = [CHUNK_LENGTH, LARGE_CHUNK_LENGTH].into_iter().find(|length| {
             offset.is_multiple_of(*length)
                 && offset < body_length
                 && bytes.len() == (body_length - offset).min(*length) as usize
         });
-        let is_first = self.bytes.is_empty();
-        if is_first && (chunk_length.is_some() || is_probe) {
-            self.bytes = vec![0; *body_length as usize];
-            self.missing_chunks = (1 << body_length.div_ceil(CHUNK_LENGTH)) - 1;
+        let Some(length) = chunk_length.filter(|_| is_first || self.bytes.len() == *body_length as usize)
+        else {
+            return Insertion::Invalid;
+        };
+        // The usual chunks replace the large ones, of which a path with a small MTU passes only the last.
+        if self.chunk_length.is_none_or(|old_length| length < old_length) {
+            self.bytes.resize(*body_length as usize, 0);
+            (self.chunk_length, self.missing_chunks) =
+                (chunk_length, (1 << body_length.div_ceil(length)) - 1);
         }
-        let old_bits = (self.missing_chunks, self.large_chunks);
-        match chunk_length.filter(|_| self.bytes.len() == *body_length as usize) {
-            None if is_probe => return if is_first { Insertion::Partial } else { Insertion::Duplicate },
-            None => return Insertion::Invalid,
-            Some(CHUNK_LENGTH) => self.missing_chunks &= !(1 << (offset / CHUNK_LENGTH)),
-            Some(_) => self.record_large_chunk(*offset),
-        }
-        if (self.missing_chunks, self.large_chunks) == old_bits {
+        let bit = 1 << (offset / length);
+        if self.chunk_length != chunk_length || self.missing_chunks & bit == 0 {
             return Insertion::Duplicate;
         }
-        self.has_last_chunk |= *offset as usize + bytes.len() == self.bytes.len();
+        self.missing_chunks &= !bit;
         self.bytes[*offset as usize..][..bytes.len()].copy_from_slice(bytes);
         if self.missing_chunks == 0 { Insertion::Complete } else { Insertion::Partial }
-    }
-
-    /// A usual chunk has arrived once the large ones with its first and its last byte have.
-    fn record_large_chunk(&mut self, offset: u32) {
-        self.large_chunks |= 1 << (offset / LARGE_CHUNK_LENGTH);
-        let body_length = self.bytes.len() as u32;
-        for start in (0..body_length).step_by(CHUNK_LENGTH as usize) {
-            let offsets = [start, body_length.min(start + CHUNK_LENGTH) - 1];
-            if offsets.iter().all(|offset| self.large_chunks >> (offset / LARGE_CHUNK_LENGTH) & 1 == 1) {
-                self.missing_chunks &= !(1 << (start / CHUNK_LENGTH));
-            }
-        }
     }
 }

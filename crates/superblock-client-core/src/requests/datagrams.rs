@@ -6,8 +6,8 @@ use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     datagram::{
-        ByteRange, CHUNK_LENGTH, Chunk, Cookie, DatagramReply, DatagramRequest, LARGE_CHUNK_LENGTH,
-        LARGE_CHUNKS_LENGTH, RequestFlags, Tag, extend_bundle, has_overload_mark, read_load_reports,
+        ByteRange, Chunk, Cookie, DatagramReply, DatagramRequest, LARGE_CHUNK_LENGTH, RequestFlags, Tag,
+        extend_bundle, has_overload_mark, read_load_reports,
     },
     message::shorten_hash,
     relay::RelayRequest,
@@ -78,7 +78,7 @@ impl RequestTable {
         if is_repeat {
             self.passes_large_chunks.get_or_insert(false);
         }
-        let requests_large_chunks = is_full && self.passes_large_chunks != Some(false);
+        let allows_large_chunks = self.passes_large_chunks != Some(false);
         entry.has_sent_part |= cookie.is_some();
         // A repeat starts a new packet, because release 0.4.0 may have replaced the machine.
         let is_bundled =
@@ -142,14 +142,10 @@ impl RequestTable {
             };
         };
         for (index, (part, body)) in &entry.bodies {
-            let range = body.find_missing_range();
+            let (range, chunk_length) = body.find_missing_range(allows_large_chunks);
             // An empty chunk shows that the machine answers, and hardly any query fits in one chunk.
             let is_probe = matches!(part, Part::Query(_)) && body.bytes.is_empty();
-            let length = match is_full {
-                true if requests_large_chunks && body.bytes.is_empty() => LARGE_CHUNKS_LENGTH,
-                true => range.end - range.start,
-                false => CHUNK_LENGTH * u32::from(!is_probe),
-            };
+            let length = if is_full { range.end - range.start } else { chunk_length * u32::from(!is_probe) };
             let offset = range.start;
             send_datagram(Subject::Part(*index), &|tag| match part.clone() {
                 Part::Update { rounded_height, checksum, .. } => DatagramRequest::Data {

@@ -18,7 +18,7 @@ impl RequestTable {
             false => Duration::ZERO,
         };
         let has_ended =
-            || entry.flight_count == 1 && entry.bodies.values().all(|(_, body)| body.has_last_chunk);
+            || entry.flight_count == 1 && entry.bodies.values().all(|(_, body)| body.has_last_chunk());
         match entry.progress_at {
             // Its cookie has arrived.
             Some(Duration::ZERO) => Duration::ZERO,

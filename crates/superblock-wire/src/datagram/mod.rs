@@ -41,7 +41,7 @@ use crate::{
 
 /// The size limit of a datagram, which fits any IPv6 path.
 pub const MAXIMUM_DATAGRAM_SIZE: usize = 1200;
-/// The size limit of a [`DatagramReply::Data`] for [`LARGE_CHUNKS_LENGTH`], which fits an IPv6 path with an MTU of 1,420.
+/// The size limit of a [`DatagramReply::Data`] with a large chunk, which fits an IPv6 path with an MTU of 1,420.
 pub const LARGE_DATAGRAM_SIZE: usize = 1372;
 /// Without a cookie, the replies to a request have at most this many times its size.
 pub const AMPLIFICATION_LIMIT: usize = 3;
@@ -63,9 +63,9 @@ const _: () = assert!(ATTESTATION_REPLY_SIZE <= MAXIMUM_DATAGRAM_SIZE);
 pub const STRIPE_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - CLAIM_REPLY_SIZE - CHUNK_OVERHEAD) as u32;
 /// The most bytes of a body in one [`DatagramReply::Data`].
 pub const CHUNK_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - DATA_REPLY_OVERHEAD) as u32;
-/// The same in a reply of [`LARGE_DATAGRAM_SIZE`].
+/// The same if the request's `length` is a multiple of this. Release 0.4.0 sends the usual chunks.
 pub const LARGE_CHUNK_LENGTH: u32 = (LARGE_DATAGRAM_SIZE - DATA_REPLY_OVERHEAD) as u32;
-/// The `length` that requests a whole body in chunks of [`LARGE_CHUNK_LENGTH`]. Release 0.4.0 sends the usual chunks.
+/// The `length` that requests a whole body in chunks of [`LARGE_CHUNK_LENGTH`].
 pub const LARGE_CHUNKS_LENGTH: u32 = MAXIMUM_BODY_LENGTH.next_multiple_of(LARGE_CHUNK_LENGTH);
 /// The size limit of a body: an encoded update, or the encoded responses to a [`DatagramRequest::Query`].
 pub const MAXIMUM_BODY_LENGTH: u32 = 32 * CHUNK_LENGTH;
@@ -344,7 +344,7 @@ impl DatagramRequest {
         }
     }
 
-    /// Makes a request for large chunks one for the usual chunks.
+    /// Makes a request for a whole body in large chunks one for the usual chunks.
     pub fn reduce_chunk_length(&mut self) {
         if let Self::Data { range: ByteRange { length, .. }, .. } | Self::Query { length, .. } = self {
             *length = (*length).min(MAXIMUM_BODY_LENGTH);

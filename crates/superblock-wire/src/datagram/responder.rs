@@ -6,8 +6,8 @@ use superblock_chain::Hash;
 
 use super::{
     CHUNK_LENGTH, Chunk, Cookie, CookieFields, CookieKey, CookieKind, DatagramReply, DatagramRequest,
-    LARGE_CHUNK_LENGTH, LARGE_CHUNKS_LENGTH, MAXIMUM_BODY_LENGTH, MAXIMUM_WAIT, Nonce, STRIPE_LENGTH,
-    SignedClaim, Tag, set_overload_mark, split_bundle,
+    LARGE_CHUNK_LENGTH, MAXIMUM_BODY_LENGTH, MAXIMUM_WAIT, Nonce, STRIPE_LENGTH, SignedClaim, Tag,
+    set_overload_mark, split_bundle,
 };
 use crate::{
     AdmissionStage, EntryStatus, KeyPair, Ticket, TipSource, encode,
@@ -28,7 +28,8 @@ fn split_into_chunks(body: &[u8], offset: u32, length: u32) -> impl Iterator<Ite
     let body_length = body.len() as u32;
     let start = offset.min(body_length);
     let end = start.saturating_add(length).min(body_length);
-    let chunk_length = if length == LARGE_CHUNKS_LENGTH { LARGE_CHUNK_LENGTH } else { CHUNK_LENGTH };
+    let chunk_length =
+        if length.is_multiple_of(LARGE_CHUNK_LENGTH) { LARGE_CHUNK_LENGTH } else { CHUNK_LENGTH };
     (start..end.max(start + 1)).step_by(chunk_length as usize).map(move |offset| {
         let bytes = body[offset as usize..end.min(offset + chunk_length) as usize].to_vec();
         Chunk { body_length, offset, bytes }

@@ -1,4 +1,4 @@
-use superblock_wire::datagram::{Chunk, LARGE_CHUNKS_LENGTH, MAXIMUM_BODY_LENGTH};
+use superblock_wire::datagram::{Chunk, LARGE_CHUNK_LENGTH, LARGE_CHUNKS_LENGTH, MAXIMUM_BODY_LENGTH};
 
 use super::*;
 
@@ -154,7 +154,7 @@ fn a_flight_asks_for_all_missing_bytes_only_at_first_and_after_a_reply() {
 }
 
 #[test]
-fn usual_chunks_repair_any_loss_of_large_ones() {
+fn any_loss_is_repaired_in_large_chunks_only_if_a_full_one_has_arrived() {
     let body = Vec::from_iter((0..5 * CHUNK_LENGTH).map(|index| (index % 251) as u8));
     for loss_bits in 0..32 {
         let (mut driver, id, requests) = request_data(&[UPDATE]);
@@ -167,7 +167,8 @@ fn usual_chunks_repair_any_loss_of_large_ones() {
         for _ in 0..2 {
             if driver.protocol.bodies.is_empty() {
                 let (offset, length) = send_ranges(&mut driver, id)[0];
-                assert!(length.is_multiple_of(CHUNK_LENGTH), "loss_bits {loss_bits:b}: {length}");
+                let is_large = length.is_multiple_of(LARGE_CHUNK_LENGTH);
+                assert_eq!(is_large, loss_bits & 0b1111 != 0b1111, "loss_bits {loss_bits:b}: {length}");
                 split_body(tag, &body, offset, length).for_each(|chunk| driver.receive_reply(&chunk));
             }
         }
