@@ -35,7 +35,7 @@ fn compute_checksum(hash: &Hash) -> BlockChecksum {
 
 impl Update {
     /// Returns the checksum with which a client that has `stored` requests an incremental update. There is none unless `stored`
-    /// has the older headers of every proof whose chain contains its block at `rounded_height`.
+    /// has the older headers of every later tip's proof whose chain contains its block at `rounded_height`.
     pub fn find_checksum(
         consensus: &Consensus,
         stored: &Proof,

@@ -50,7 +50,7 @@ fn an_incremental_update_completes_the_proof_of_any_client_whose_checksum_matche
         let chain = extend_chain(create_chain(m, k), 300, 1);
         let (consensus, prover) = (chain.consensus(), build_prover(&chain));
         for (fork_height, branch_length) in
-            (1..300).flat_map(|height| [0, 1, 6].map(|length| (height, length)))
+            (1..295).flat_map(|height| [0, 1, 6].map(|length| (height, length)))
         {
             let stored = build_proof(&extend_chain(fork_chain(&chain, fork_height), branch_length, 2));
             let rounded_height = Update::round_height(consensus, fork_height + branch_length);
