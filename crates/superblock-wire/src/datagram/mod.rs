@@ -373,7 +373,7 @@ impl DatagramRequest {
             Self::Data { tag, tip, range, cookie, checksum } => {
                 let mut datagram = encode_datagram(DATA_REQUEST, tag, &(Some(tip), range, Some(cookie)));
                 // The last byte of padding is read as the flags.
-                datagram.extend(checksum.into_iter().flat_map(|[first, second]| [first, second, 0]));
+                datagram.extend(checksum.into_iter().flat_map(|[first, second]| [1, first, second, 0]));
                 datagram
             }
             Self::Relay { tag, cookie, ref request } => {
@@ -422,7 +422,7 @@ impl DatagramRequest {
                 let ((tip, range, cookie), padding): ((Option<_>, _, Option<_>), _) =
                     postcard::take_from_bytes(fields).ok()?;
                 let checksum =
-                    padding.first_chunk().copied().filter(|_| padding.len() > size_of::<BlockChecksum>());
+                    if let [1, first, second, _, ..] = *padding { Some([first, second]) } else { None };
                 (Self::Data { tag, tip: tip?, range, cookie: cookie?, checksum }, padding)
             }
             (QUERY_REQUEST, tag, fields) => {
