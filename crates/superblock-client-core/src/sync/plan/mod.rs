@@ -19,6 +19,7 @@ use superblock_verifier::{
     UndecidedReason, VerifiedChain,
 };
 
+use self::extensions::LARGE_SAMPLE_COUNT;
 pub(super) use self::{
     audit::has_passed_screen,
     extensions::{has_large_audit, may_extend},
@@ -98,8 +99,14 @@ pub(super) fn build_plan(state: &mut SyncState) -> Plan {
         // In a partition, only marked peers may have the stored chain.
         has_changed |= matches!(plan.result, Some(Err(UndecidedReason::BelowStoredWork { .. })))
             && state.verifier.include_marked_peers();
+        // The large audit of one tip can serve its relatives, which only the next plan shows.
+        let is_large = |query: &Query| query.draw.is_some_and(|(_, count)| count > LARGE_SAMPLE_COUNT);
+        let large_tips = plan.queries.iter().filter(|(_, query)| is_large(query)).map(|(tip, _)| *tip);
+        let heaviest = large_tips.min_by_key(|tip| Reverse(state.evidence().get_tip(*tip).block().work));
         for (&tip, query) in &plan.queries {
-            if let Some((start_work, count)) = query.draw {
+            if let Some((start_work, count)) =
+                query.draw.filter(|_| !is_large(query) || heaviest == Some(tip))
+            {
                 state.verifier.draw_samples(tip, start_work, count);
                 has_changed = true;
             }
