@@ -1,37 +1,11 @@
 //! What to ask about the tips that the monitors have attested.
 
-use superblock_proof::Proof;
-use superblock_verifier::{FloorGap, KnownTipGap, RequestId, Requirement, TipIndex, UndecidedReason};
+use superblock_verifier::{FloorGap, RequestId, TipIndex, UndecidedReason};
 
 use super::{Halt, Planner, known_tips::REFRESHED_CLAIMANT_COUNT};
 use crate::sync::dispatch::Service;
 
 impl Planner<'_> {
-    /// Adds the affordable audits that the floor requires of `leader` to `requirements`. Returns false while the blocks at
-    /// which they start are being requested.
-    pub(super) fn add_floor_requirements(
-        &mut self,
-        leader: TipIndex,
-        proof: &Proof,
-        requirements: &mut Vec<Requirement>,
-    ) -> bool {
-        let (evidence, mut is_complete) = (self.evidence, true);
-        let gaps = if evidence.is_attested() { evidence.list_floor_gaps(leader, proof) } else { Vec::new() };
-        if gaps.iter().any(|floor| floor.gap == KnownTipGap::Work) {
-            return true;
-        }
-        for FloorGap { gap, .. } in gaps {
-            match gap {
-                KnownTipGap::Block(height) => is_complete &= self.require_block(leader, height),
-                KnownTipGap::Audit(requirement) if evidence.is_affordable(leader, &requirement) => {
-                    requirements.push(requirement)
-                }
-                _ => {}
-            }
-        }
-        is_complete
-    }
-
     /// Asks the claimants of `winner` again, because a new block may have reached the monitors first, and the monitors, because
     /// a reorg may have reached them last. If that does not help, the drawn peers may all be hostile, so more are drawn.
     /// One of the `heavier` tips may have the attested work, so the sync does not refuse before they have stalled.

@@ -9,7 +9,7 @@ use super::{Halt, Planner, Step};
 pub(super) const REFRESHED_CLAIMANT_COUNT: usize = 6;
 
 impl Planner<'_> {
-    /// Adds the audits that known tips require of `leader` to `requirements`, if the budget allows them. Returns false
+    /// Adds the audits that known tips and the floor require of `leader` to `requirements`, if the budget allows them. Returns false
     /// while the blocks at which they start are being requested.
     pub(super) fn add_known_tip_requirements(
         &mut self,
@@ -18,15 +18,22 @@ impl Planner<'_> {
         requirements: &mut Vec<Requirement>,
     ) -> bool {
         let (evidence, mut is_complete) = (self.evidence, true);
-        for unbeaten in evidence.list_unbeaten_tips(leader, proof) {
-            match unbeaten.gap {
+        let mut floor_gaps =
+            if evidence.is_attested() { evidence.list_floor_gaps(leader, proof) } else { Vec::new() };
+        if floor_gaps.iter().any(|floor| floor.gap == KnownTipGap::Work) {
+            floor_gaps.clear();
+        }
+        // Supporters, or newer attestations, cost less than a large audit.
+        let is_required = !evidence.policy().allows_overruling();
+        let gaps = evidence.list_unbeaten_tips(leader, proof).into_iter().map(|tip| (tip.gap, is_required));
+        for (gap, is_required) in gaps.chain(floor_gaps.into_iter().map(|floor| (floor.gap, false))) {
+            match gap {
                 KnownTipGap::Work => {}
                 KnownTipGap::Block(height) => is_complete &= self.require_block(leader, height),
                 KnownTipGap::Audit(requirement) => {
-                    // Supporters cost less than a large audit.
-                    let is_affordable = match evidence.policy().allows_overruling() {
-                        true => evidence.is_affordable(leader, &requirement),
-                        false => evidence.find_audit_gap(leader, proof, &requirement).is_some(),
+                    let is_affordable = match is_required {
+                        true => evidence.find_audit_gap(leader, proof, &requirement).is_some(),
+                        false => evidence.is_affordable(leader, &requirement),
                     };
                     requirements.extend(is_affordable.then_some(requirement));
                 }

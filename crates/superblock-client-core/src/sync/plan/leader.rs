@@ -74,7 +74,6 @@ impl<'a> Planner<'a> {
             requirements.push(sparse);
         }
         let is_complete = self.add_known_tip_requirements(leader, proof, &mut requirements) && is_complete;
-        let is_complete = self.add_floor_requirements(leader, proof, &mut requirements) && is_complete;
         // Samples against a deeper fork also count against a shallower one, so the rivals of a widened sample come first.
         let is_widening = self.plan.draw_count > 0 || self.is_claim_expected();
         wait_until(
