@@ -69,6 +69,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [one-evidence](one-evidence.md) | One evidence for the whole call | |
 | [overload](overload.md) | Overload: a long queue for connections, and admission before a sync starts | [relayed-claims](relayed-claims.md) |
 | [overload-benchmark](overload-benchmark.md) | An overload on three cores | |
+| [packets](packets.md) | The packets of a sync | |
 | [payments](payments.md) | Sends, resends and the search for payments | |
 | [peer-network](peer-network.md) | A network of 1,000 nodes | |
 | [performance-0.2](performance-0.2.md) | The figures of 0.2.0 | [relay-load](relay-load.md) |

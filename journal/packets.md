@@ -1,0 +1,69 @@
+# The packets of a sync
+
+## Problem
+
+Packets decide a prover's capacity ([admission](admission.md#roofline)). Relaying raised it to 1.5 times that of 0.4.0, but under the fork it stayed at 0.9 times.
+
+`cargo run --release -p superblock-simulator --example measure_packets` counts what a relayed sync costs the honest nodes, in both directions, over 128 tips of a
+history of 4 million blocks. Returning phones have been offline for 10 minutes to 30 days. Cells are packets and bytes.
+
+| message | before | now | least |
+|---|---|---|---|
+| hello | 2; 170 | 2; 170 | 2 |
+| 8 relayed claims | 2; 811 | 1; 712 | 1; 570 |
+| update, returning | 6.50; 6,051 | 5.50; 5,669 | 4.6; 4,100 |
+| update, new | 11.91; 12,539 | 10.60; 12,625 | 8.7; 9,700 |
+| fork search | 3.10; 2,033 | 3.01; 2,031 | 2 |
+| audit | 32.90; 35,215 | 25.91; 32,883 | 21.5; 27,100 |
+| **returning phone** | 10.50; 7,032 | 8.50; 6,551 | 7.6 |
+| **new phone** | 15.91; 13,520 | 13.60; 13,507 | 11.7 |
+| **returning phone, with a 30% miner's fork** | 46.50; 44,433 | 37.41; 41,619 | 31.1 |
+
+The request for claims now shares a packet with that for the update, and counts there.
+
+The *least* is calculated. It counts 32 bytes for each hash that the verifier cannot compute, 64 for each signature, and nothing for numbers.
+A sample is 9.7 tree nodes, 5 interlink entries and a payload root, and the bound needs 54. The packets assume 1,353 bytes each, and one request for each round.
+
+## Changes
+
+Packets saved for each sync, by each change alone. The first two rows are from a history of 300,000 blocks, and the others are differences between the table's columns.
+
+| change | returning | new | fork |
+|---|---|---|---|
+| A wider margin for the work at the fork point | | | 1.9 |
+| Data replies of 1,372 bytes, not 1,200 | 0.6 | 1.0 | 4.4 |
+| Requests to one machine share a packet | 1 | 1 | 2 |
+| No overlap of k blocks and no interlink in an update | 0.4 | | 0.4 |
+
+**The repeated audit.** A trace of the benchmark showed 96 samples in two rounds, where the bound needs 54. Samples start at an interpolation of the work at the fork point,
+and those above the true value do not count. Its margin allowed for a daily swing of the hash rate, and the generator's is weekly. That depends on the history: 0.4.0 has the same
+fault, and about one tip in nine has it. The history that I first measured had it in every sync, with 70 packets each. Mean samples on 128 tips, by the margin's share of the distance to the next proof header:
+
+| a 16th (before) | an 8th | a quarter (chosen) | a half | no interpolation |
+|---|---|---|---|---|
+| 60.6 | 57.7 | 56.7 | 57.1 | 57.9 |
+
+My first guess was the 64 further samples of a leader with a low score. They were not drawn, and are unchanged.
+
+**Large replies** are requested by a `length` that is a multiple of their chunk, so 0.4.0 needs no negotiation. 1,372 bytes fit IPv6 in an MTU of 1,420. On a smaller MTU, a sync loses
+its first update but for the last chunk, and then uses 1,200 bytes. The first version repaired every loss in small chunks, which made a lone large chunk worthless.
+
+**Incremental updates** need to know that no reorg reaches below the rounded height. Without the checksum, an ordinary reorg would cost some phones a round trip.
+
+**One large audit in each plan.** The changed timing made two tests of siblings end in `header_budget`. Two tips had got their proofs together, and one plan drew 220 samples for each, before either could
+stand in for the other. Now only the heaviest draws. With 150 seeds of `forking_miners`, refusals fell from 2 to 1, and the p99 from 997 headers to 874. Preferring a prompt tip was no better.
+The remaining refusal downloads about 50 headers for each new block, because only an update from the stored chain is incremental.
+
+## Not built
+
+| option | gain, calculated unless it says otherwise | why not |
+|---|---|---|
+| The exact stored height, in place of 15 later hashes | 0.4 packets | It identifies the phone's last sync, and multiplies the node's cache by 16. |
+| Bit-packed headers | 2 of 39 bytes | A second encoding of headers. |
+| Samples without their parent's duplicate hash, with numbers as differences | 5% of an audit | A second encoding of openings. |
+| One opening of 64 blocks | 1.2 packets of an audit | A round's questions would depend on the node's release. |
+| Numbering tips at their first sample | 0.3 packets | It changes the proof of the bound. |
+| Fewer bytes in relayed claims | none | Eight claims fit in one packet. |
+| One system call for a reply | none | Nodes already use segmentation offload and `io_uring`. |
+| No early download before half of the peers have answered | measured: 3% of the headers with near hostile peers | One more rule. |
+| The rival's proof as the guide of the fork search | measured: none | |
