@@ -34,7 +34,7 @@ With 8 claims (3 KB), an update of 4,320 blocks (8 KB), one search (3.5 KB), and
 |---|---|---|---|
 | before | 69.7 | 57.4 | 60.7 |
 | An aligned search of 16 prefixes per doubling; samples start at a cautious estimate of the common block's work; full openings | 62.3 | 51.7 | 55.8 |
-| The estimate interpolates between proof headers. | 60.1 | 49.5 | 52.7 |
+| The estimate interpolates between proof headers ([its margin was too small](packets.md)). | 60.1 | 49.5 | 52.7 |
 | At most 32 prefixes | 60.1 | 49.2 | 52.7 |
 
 It takes 4 round trips and no connection. On real processes the mean fell from 56.3 to 48.2 KB. This chain's proof has a gap of 13,640 blocks at the fork, so others probably start lower and gain less.

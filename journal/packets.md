@@ -54,6 +54,20 @@ its first update but for the last chunk, and then uses 1,200 bytes. The first ve
 stand in for the other. Now only the heaviest draws. With 150 seeds of `forking_miners`, refusals fell from 2 to 1, and the p99 from 997 headers to 874. Preferring a prompt tip was no better.
 The remaining refusal downloads about 50 headers for each new block, because only an update from the stored chain is incremental.
 
+## Capacity
+
+`scripts/measure-overload --quick`, 0.4.0 and this work alternately, three times on 32 AMD EPYC cores, with eight instances at once. This build also has the signed load reports.
+Each cell has one run for each history. The host took CPU time from the first run of 0.4.0, so the ratio of the medians omits the first pair. No run had a violation.
+
+| case | 0.4.0 | now | ratio | packets for each sync |
+|---|---|---|---|---|
+| uniform | 144, 144; 220, 202; 220, 220 | 420, 457; 457, 497; 420, 457 | 2.1 | 28 to 14 |
+| Zipf | 144, 171; 202, 260; 220, 220 | 386, 497; 457, 355; 420, 386 | 1.8 | 28 to 15 |
+| fork | 55–66; 92; 92–109 | 100–140; 109–118; 109–140 | **1.3**, for a target of 1.5 | 54 to 46 |
+
+These counts include packets between nodes, payments and repeats. Under the fork, three phones in ten enter at an idle fork node and ask five to seven honest peers directly, which costs
+about 12 packets more. Under load, those phones also take two more round trips, which decide the p99.
+
 ## Not built
 
 | option | gain, calculated unless it says otherwise | why not |
