@@ -84,13 +84,11 @@ fn power_loss_at_the_target_capacity_causes_no_collapse() {
 }
 
 #[test]
-#[should_panic(expected = "C7a: ")]
 fn a_fork_at_the_target_capacity_causes_no_collapse() {
     assert_target_load_is_served(PopulationCase::Fork, (5000, 15), (0.4, 0.99), 0.6);
 }
 
 #[test]
-#[should_panic(expected = "C7a: ")]
 fn a_hostile_source_at_the_target_capacity_causes_no_collapse() {
     assert_target_load_is_served(PopulationCase::HostileSources, (14_000, 10), (0.0, 0.93), 0.6);
 }
