@@ -61,6 +61,7 @@ const MINIMUM_BOOKED_SHARE: f64 = 0.25;
 const BURST_SECONDS: f64 = 5.0;
 /// The time for which a hello counts as recent.
 const HELLO_WAIT_SECONDS: f64 = 0.3;
+const DEFERRAL_REPORT_SECONDS: f64 = 1.0;
 /// About the time from a hello's reply to the first request.
 const ROUND_TRIP_SECONDS: f64 = 0.3;
 
@@ -101,6 +102,7 @@ pub struct GateStatus {
     /// The time until the last ticket is due.
     pub wait: Duration,
     /// The shortest wait in the queue of a recent hello. Sources that hoard tickets cannot lengthen it.
+    /// It is above 0 after any deferral, also during a ramp, which books nothing.
     pub hello_wait: Duration,
     /// The first hellos of calls, per second.
     pub hello_rate: f64,
@@ -128,6 +130,8 @@ pub struct Gate {
     promised_packet_count: f64,
     /// [`GateStatus::hello_wait`], and the time of that hello.
     hello_wait: (f64, f64),
+    /// Until then, a deferral counts as recent.
+    report_end_time: f64,
     /// The mean packets of a data request and of a query, with their replies.
     data_packets: f64,
     query_packets: f64,
@@ -192,6 +196,7 @@ impl Gate {
             deferred_hello_count: 0,
             promised_packet_count: 0.0,
             hello_wait: (0.0, 0.0),
+            report_end_time: 0.0,
             data_packets: SESSION_PACKETS - RELAY_PACKETS,
             query_packets: SESSION_PACKETS,
             audit_packets: Mean::default(),
@@ -562,6 +567,9 @@ impl Gate {
         let (packet_count, session_count) = std::mem::take(&mut self.audit_samples);
         let exponent = (duration / COST_SECONDS).min(session_count / COST_SESSION_COUNT);
         self.audit_packets.add_samples(packet_count, session_count, exponent);
+        if self.controller.samples.has_deferral {
+            self.report_end_time = now + DEFERRAL_REPORT_SECONDS;
+        }
         if !self.controller.has_limit() {
             self.calendar = Calendar::default();
         }
@@ -592,7 +600,7 @@ impl Gate {
             hello_wait: Duration::from_secs_f64(
                 (self.hello_wait.0 - (now - self.hello_wait.1))
                     .min(self.calendar.get_longest_wait(now))
-                    .max(0.0),
+                    .max(SHORT_WAIT_SECONDS * f64::from(now < self.report_end_time)),
             ),
             hello_rate: self.busy.get_hello_rate(),
             delay: Duration::from_secs_f64(self.controller.get_delay()),

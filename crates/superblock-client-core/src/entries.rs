@@ -16,14 +16,16 @@ use superblock_wire::{
 use crate::{
     entry_order::EntryOrder,
     requests::{PlainRequest, Protocol, RequestTable},
-    scheduler::{BUSY_DELAY, Need, Priority, Requester, SHORT_WAIT, Scheduler},
+    scheduler::{BUSY_DELAY, Need, Priority, Requester, Scheduler},
     sync::CandidateList,
 };
 
 /// The most hellos in one hedge of a new phone.
 const FAST_SEARCH_COUNT: usize = 4;
 /// The waits above which a second and a third machine are asked. With 7 hostile entries of 24, all three are hostile in 1.7% of the calls.
-const SECOND_HELLO_WAITS: [Duration; 2] = [SHORT_WAIT, Duration::from_millis(1500)];
+const SECOND_HELLO_WAITS: [Duration; 2] = [Duration::from_millis(900), Duration::from_millis(1800)];
+/// A witness confirms three times its wait, and this much more. At the start of a surge, a queue grows by seconds after its report.
+const REPORT_LAG: Duration = Duration::from_secs(8);
 /// The tickets that show an overload. All four are from hostile entries in 0.3% of the calls.
 const REFUSAL_TICKET_COUNT: usize = 4;
 /// Silence may be an overload. By the number of unanswered hedges, the time that a hello gets beyond a retransmission timeout.
@@ -191,8 +193,7 @@ impl EntrySearch {
             self.cancel_hellos(requester);
         }
         let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
-        // A report lags behind a growing queue.
-        let minimum_wait = (due_time - now).saturating_sub(2 * SHORT_WAIT) / 3;
+        let minimum_wait = (due_time - now).saturating_sub(REPORT_LAG) / 3;
         if due_time > latest_time {
             let minimum_wait = minimum_wait.max(latest_time.saturating_sub(now) / 4 * 3);
             while self.skip_witness(requester.split_mut().0, now, minimum_wait) {
@@ -275,7 +276,12 @@ impl EntrySearch {
         let (table, ids, profile) = (&*requester.split_mut().0, self.hello_ids.clone(), scheduler.profile());
         // A new phone's list may be years old, and one live peer can replace it.
         let is_new = !profile.has_used_datagrams && !profile.defers_datagrams && table.status_count() == 0;
+        // After a ticket the cause is an overload, so the later hedges skip every second interval.
+        let is_sparse = table.has_had_ticket();
+        // Another machine of the same node is often the live one, or has the address family that the link carries.
+        let has_replicas = ids.iter().any(|id| table.has_replicas(table.entries()[id].endpoint.peer));
         let compute_backoff = |hedge_count: usize| {
+            let hedge_count = hedge_count + usize::from(is_sparse) * hedge_count.saturating_sub(3);
             let index = hedge_count.min(BACKOFF_MILLISECONDS.len() - 1);
             let backoff = Duration::from_millis(BACKOFF_MILLISECONDS[index] << (hedge_count - index).min(16));
             backoff.min(deadline / 3).mul_f64(if hedge_count > 2 { self.jitter } else { 1.0 })
@@ -285,7 +291,9 @@ impl EntrySearch {
             (None, true) => {
                 ((ids.len() + 1).min(FAST_SEARCH_COUNT), compute_backoff(self.hedge_count.saturating_sub(1)))
             }
-            (None, false) => (1, compute_backoff(self.hedge_count)),
+            (None, false) => {
+                (1 + usize::from(ids.len() == 2 && has_replicas), compute_backoff(self.hedge_count))
+            }
         };
         let count = if self.uses_datagrams && !scheduler.profile().defers_datagrams && !table.is_udp_blocked()
         {

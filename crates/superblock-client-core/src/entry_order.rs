@@ -32,7 +32,8 @@ impl EntryOrder {
         let nodes = groups.into_iter().flat_map(|(first_index, candidates, limit)| {
             let mut nodes =
                 Vec::from_iter((first_index..).zip(candidates.iter().map(|node| node.replica_count.max(1))));
-            if first_index > 0 || !list.is_shuffled {
+            // Hellos show this order. Monitors that knew the draw could mark exactly its honest peers.
+            if first_index > 0 || !list.is_shuffled || !list.monitors.is_empty() {
                 nodes.shuffle(generator);
             }
             nodes.sort_by_key(|(index, _)| candidates[index - first_index].is_remembered);
@@ -156,6 +157,19 @@ mod tests {
         machines.iter().for_each(|endpoint| order.record_choice(*endpoint));
         order.skip_replicas(1);
         machines
+    }
+
+    #[test]
+    fn only_a_list_without_monitors_has_the_order_of_the_draw() {
+        let candidate =
+            Candidate { key: PublicKey([0; 32]), signing_key: None, replica_count: 1, is_remembered: false };
+        for monitor_count in [0, 3] {
+            let monitors = vec![candidate; monitor_count];
+            let list = CandidateList { monitors, is_shuffled: true, ..vec![candidate; 24].into() };
+            let machines =
+                EntryOrder::new(&list, &mut StdRng::seed_from_u64(0)).list_candidates(24, |_| true);
+            assert_eq!(machines.is_sorted(), monitor_count == 0);
+        }
     }
 
     #[test]

@@ -172,6 +172,11 @@ impl RequestTable {
         self.load_reports.extract_if(.., |report| report.witness == id).last()
     }
 
+    /// Returns whether a machine that answers datagrams has made the call wait.
+    pub(crate) fn has_had_ticket(&self) -> bool {
+        self.machines.values().any(|machine| machine.wait_count > 0 && machine.has_datagram_answer)
+    }
+
     /// Forgets the tickets that the client has not needed.
     pub(crate) fn discard_unused_tickets(&self) {
         self.budget.tickets.lock_cookies().retain(|_, own| !own.is_unused_ticket);

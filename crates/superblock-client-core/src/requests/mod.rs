@@ -338,6 +338,10 @@ impl RequestTable {
         self.answer_count
     }
 
+    pub(crate) fn has_replicas(&self, peer: usize) -> bool {
+        self.keys[peer].1 > 1
+    }
+
     pub(crate) fn is_served(&self) -> bool {
         self.is_served
     }

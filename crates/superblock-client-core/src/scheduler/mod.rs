@@ -37,7 +37,8 @@ const CARRIER_LOSS_COUNT: u32 = 3;
 /// The same for repeats, once a datagram has reported an overload. Hedges are slower, and need two fewer.
 /// A connection costs a node as much as three syncs.
 const BUSY_CARRIER_LOSS_COUNT: u32 = 6;
-/// The same whatever has been answered in between, for a link that passes only some replies.
+/// The same whatever has been answered in between, for a link that passes only some replies. After a ticket, which explains
+/// losses, it takes this many in a row.
 const SCATTERED_LOSS_COUNT: u32 = 12;
 /// The further tokens for a connect, or one less to a further machine. The kernel repeats an unanswered SYN.
 const CARRIER_TOKEN_COUNT: u32 = 2;
@@ -406,9 +407,11 @@ impl Scheduler {
         let is_udp_proven =
             (self.profile.has_used_datagrams || table.has_datagram_answer()) && !table.has_fallback_answer();
         self.repeat_count += u32::from(loss_count > 0);
-        self.scattered_count += u32::from(loss_count > 0);
+        self.scattered_count +=
+            u32::from(loss_count > 0 && !table.has_had_ticket() && !table.has_fallback_answer());
         // The machine of the last connect may be dead, so a further machine gets one sooner.
         let interval = match (is_udp_proven, self.has_added_carrier, !need.candidates.is_empty()) {
+            (true, ..) if table.has_had_ticket() => SCATTERED_LOSS_COUNT,
             (true, false, is_hedge)
                 if table
                     .machines()

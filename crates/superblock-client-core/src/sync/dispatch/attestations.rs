@@ -191,6 +191,12 @@ impl AttestationFetch {
         let is_idle =
             |endpoint| self.requests.iter().all(|(id, _)| state.table.entries()[id].endpoint != endpoint);
         let is_eligible = |endpoint| is_idle(endpoint) && !state.is_marked(endpoint);
+        // Each further machine of a loaded network would only add a ticket.
+        let entry = state.list_entries().find(|entry| !state.is_marked(*entry));
+        let is_early = entry.is_some() && self.hedge_count < FIRST_HEDGE_SIZES.len();
+        if state.is_loaded && state.table.has_had_ticket() && (state.has_ticket() || is_early) {
+            return Vec::from_iter(entry);
+        }
         let machines = state.entries.list_candidates(count, |endpoint| {
             is_eligible(endpoint) && !self.asked_machines.contains(&endpoint)
         });
