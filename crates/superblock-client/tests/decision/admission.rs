@@ -235,6 +235,26 @@ fn a_lured_sync_asks_each_silent_peer_for_its_claim_at_most_once() {
 }
 
 #[test]
+fn a_lured_sync_that_finds_a_busy_entry_takes_its_claims_there() {
+    let lure = SimulatedPeer { relay_fault: RelayFault::OmitAll, ..SimulatedPeer::from_prover(&LIGHTER) };
+    let honest = build_queueing_peer(0).add_partition(Duration::ZERO..to_duration(3000));
+    let peers = [vec![lure; 3], vec![honest; 7]].concat();
+    for (setup, seed) in
+        set_up_both_clients(peers).iter().filter(|setup| setup.stored.is_some()).cycle().zip(0..40)
+    {
+        let mut setup = SyncSetup { seed, ..setup.clone() };
+        setup.options.has_used_datagrams = true;
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        let mut datagrams = record.peers[3..].iter().flat_map(|peer| &peer.datagrams);
+        let late_claim = datagrams.find(|(time, request)| {
+            *time >= to_duration(3000) && matches!(request, DatagramRequest::Claim { .. })
+        });
+        assert_eq!(late_claim, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_staller_behind_tickets_is_named_and_complained_about() {
     let false_claim = build_false_claim(&HONEST, 3000, 2.0);
     for wait in [1, 400, 3000, 900_000].map(to_duration) {

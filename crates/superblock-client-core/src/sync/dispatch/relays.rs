@@ -60,6 +60,7 @@ enum Stage {
 pub(super) struct Relays {
     relays: Vec<Relay>,
     has_started: bool,
+    has_seen_load: bool,
     /// Whether the sync has a quorum, or has had one by datagram. A wider draw does not undo what that has shown about the network.
     has_had_quorum: bool,
     /// Whether the search for a further entry has ended without a sign of load.
@@ -153,6 +154,10 @@ impl Relays {
         }
         self.record_quorum(state);
         let may_be_loaded = state.may_be_loaded();
+        // The idle machines are heard first. Their failures say nothing once others turn out to be busy.
+        if may_be_loaded && !std::mem::replace(&mut self.has_seen_load, true) {
+            self.failed_ids.clear();
+        }
         for index in 0..self.relays.len() {
             let (earlier_relays, [relay, ..]) = self.relays.split_at_mut(index) else { break };
             if relay.retry_time.is_none()
@@ -351,7 +356,10 @@ impl Relays {
         if !state.may_be_loaded() {
             return self.lacks_entries || relays.count() >= REQUEST_LIMIT;
         }
-        let is_over_limit = relays.count() >= REQUEST_LIMIT + 2 * usize::from(suspects_overload(state));
+        // Hostile idle sources would otherwise use up the requests of an honest one.
+        let count =
+            if state.table.has_fallback_answer() { relays.count() } else { admitted_relays.clone().count() };
+        let is_over_limit = count >= REQUEST_LIMIT + 2 * usize::from(suspects_overload(state));
         !state.has_ticket() && admitted_relays.any(|relay| is_over_limit || relay.is_prompt)
     }
 
