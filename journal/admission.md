@@ -153,8 +153,22 @@ The first three rows together made that plain overload worse (92%, then 68%), un
 | The mean cost of all requests of a session | Repeats raised it to its limit, so losses lengthened the calendar: goodput 0.17 instead of 0.68 in the gate's model. Replayed tickets raised it too. Only first queries of light sources count. |
 | Refunding what a session has not used | Losses then admitted more sessions. |
 | A deferred due ticket keeps its position | After a fall of the capacity, the further waits took the link: 0.05 to 0.34 instead of over 0.35. Moving the calendar's end with it cost a fifth of the goodput. |
+| The same, only while that wait is under 1 s | It missed three limits of the gate's model by up to 13%. So many `overloaded` refusals under the fork still come late. |
 | Wait replies in the class of the hellos | Not built: the socket filter would no longer see a flood of deferred requests. |
 | No direct request until half of the timeout | With half of the list dead, 9 of 2,560 random syncs refused needlessly instead of at most 5. Each peer is now asked once after a third. |
+
+**Results**, on a machine whose other work took up to a third of the tunnel's core. They include load reports and the smaller replies.
+
+| case | verified | goodput over the drain |
+|---|---|---|
+| fork, 2 times | 80%, 75%; the others `overloaded`, 14% and 59% of them within 2 s | 102/s, 98/s |
+| hostile entries, 2 times | 100% | 356/s |
+| a fifth on 0.4.0, 2 times | 100% | 262/s |
+| the same, 3 times | 4%; 99% with the earlier load reports of [scheduler](scheduler.md) | 19/s; 227/s |
+| 20 peers and monitors, 2 times | 99.8% | 145/s |
+| 5 times, before those earlier reports: fork, hostile entries, monitors | **9%, 33%, 1%** | 25/s, 99/s, 10/s |
+
+`collapse_under_fork` ended at 0% without the smaller replies, and at 97% and 99% with them. A slower rise of the loss baseline and of the rate gave 80%, and was not kept.
 
 **Limit.** A phone cannot check its first entry's "idle". With 35% hostile entries that costs the honest peers 4.7 packets for each phone instead of 1.3, which fills the tunnel at about 4.5 times the capacity.
 Taking all claims by relay would end that, at a relay's delay on an idle network. Listed entries and `direct_peer_count` 1 do so.
