@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `verifier`, `request`, `replies` | requests, and the replies that answer them |
 //! | `evidence`, `tip` | the facts |
-//! | `timeouts`, `clock`, `uplink` | when a window closes or a claim stalls |
+//! | `window` | when a window closes or a claim stalls |
 //! | `check` | the conditions of an adoption |
 //! | `peers` | who must be heard, and who supports a tip |
 //! | `fork`, `audit` | the comparison of a tip with a lighter one |
@@ -22,7 +22,6 @@
 mod audit;
 mod chain;
 mod check;
-mod clock;
 mod evidence;
 mod fork;
 mod known_tips;
@@ -34,17 +33,15 @@ mod replies;
 mod request;
 mod stalls;
 mod standing_claims;
-mod timeouts;
 mod tip;
-mod uplink;
 mod verifier;
+mod window;
 
 pub use audit::{AuditGap, FORK_SAMPLE_COUNT, Requirement};
 pub use chain::{
     RememberedAudit, StoredChain, StoredTipRelation, VerifiedChain, compute_mean_difficulty, find_stable_tip,
 };
 pub use check::Missing;
-pub use clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD};
 pub use evidence::{Candidate, ClaimRecord, ClaimState, Evidence, Peer, PeerIndex, TipIndex, Window};
 pub use fork::{Fork, compute_work_ratio};
 pub use known_tips::{KnownTipGap, KnownTipRecord, UnbeatenTip};
@@ -54,7 +51,9 @@ pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, OPTIONAL_HEADER_LIMIT, Poli
 pub use reason::{UndecidedReason, WrongReply};
 pub use request::{ClaimKind, ProofRange, Round};
 pub use standing_claims::StandingClaim;
-pub use timeouts::{ATTEMPT_DATAGRAM_COUNT, ConnectionFailure, Endpoint, RequestId, TimeLimit, Timeouts};
 pub use tip::Tip;
-pub use uplink::UplinkQueue;
 pub use verifier::Verifier;
+pub use window::{
+    ATTEMPT_DATAGRAM_COUNT, CLOCK_POLL_INTERVAL, Carrier, ConnectionFailure, Endpoint, LinkClock, RequestId,
+    SUSPENSION_THRESHOLD, SendStamp, TimeLimit, Timeouts,
+};

@@ -84,12 +84,14 @@ pub struct Verifier {
     attestation_nonces: Vec<Nonce>,
     /// The nonces of the queries beside and after the sync.
     query_nonces: Vec<RequestNonce>,
-    /// Whether the timers have been restarted for the first answer.
-    has_answer: bool,
+    /// Whether an attested sync has heard its peers only through entries.
+    lacks_path: bool,
     defers_datagrams: bool,
     overload_deadline: Duration,
     /// Draws the nonces and the samples.
     generator: StdRng,
+    /// Draws the nonces of control requests, so that their number does not change the samples.
+    control_generator: StdRng,
 }
 
 impl Verifier {
@@ -103,16 +105,17 @@ impl Verifier {
         seed: [u8; 32],
     ) -> Self {
         Self {
+            timeouts: Timeouts::with_controls(candidates.len(), policy.claim_timeout),
             evidence: Evidence::new(consensus, policy, candidates, stored),
-            timeouts: Timeouts::default(),
             requests: BTreeMap::new(),
             expired_requests: Vec::new(),
             attestation_nonces: Vec::new(),
             query_nonces: Vec::new(),
-            has_answer: false,
+            lacks_path: false,
             defers_datagrams: false,
             overload_deadline: Duration::ZERO,
             generator: StdRng::from_seed(seed),
+            control_generator: StdRng::from_seed(seed.map(|byte| !byte)),
         }
     }
 
@@ -306,6 +309,7 @@ impl Verifier {
         let id = self.open_request(endpoint, None, questions, limit);
         if ends_window && !lacks_datagrams {
             self.timeouts.set_overload_deadline(id, self.overload_deadline);
+            self.timeouts.require_controls(id, true);
         }
         let has_monitors = self.evidence.has_monitors();
         let state = self.get_request_mut(id);
@@ -314,6 +318,14 @@ impl Verifier {
             let request = Request::SignedClaim { nonce: state.nonce.value };
             state.questions = vec![Question { request, responses: vec![Expected::SignedClaim] }];
         }
+        id
+    }
+
+    /// Opens a request for the claim of `endpoint` whose only purpose is to show that the link works.
+    pub fn open_control_request(&mut self, endpoint: Endpoint) -> RequestId {
+        std::mem::swap(&mut self.generator, &mut self.control_generator);
+        let id = self.open_claim_request(endpoint, ClaimKind::Refresh);
+        std::mem::swap(&mut self.generator, &mut self.control_generator);
         id
     }
 
@@ -367,8 +379,8 @@ impl Verifier {
         let questions =
             Some(self.evidence.list_questions(tip, round)).filter(|questions| !questions.is_empty())?;
         let id = self.open_request(endpoint, Some(tip), questions, self.evidence.policy.get_round_limit());
-        if !self.evidence.policy.allows_overruling() {
-            self.timeouts.ignore_queued_repeats(id);
+        if self.requests[&id].claim.is_some() {
+            self.timeouts.require_controls(id, self.evidence.policy.allows_overruling());
         }
         Some(id)
     }
@@ -443,11 +455,12 @@ impl Verifier {
         self.record_first_answer();
     }
 
-    /// Until a peer has answered, the client may have had no network. So the timeouts before that can cause a refusal,
-    /// but count for no adoption.
+    /// Until an unrefuted peer has answered, nobody can show that the client has a network. So the timeouts before that can
+    /// cause a refusal, but count for no adoption.
     fn record_first_answer(&mut self) {
-        if !self.has_answer && self.evidence.peers.iter().any(Peer::has_answered) {
-            self.has_answer = true;
+        let has_peer =
+            self.evidence.peers.iter().any(|peer| peer.has_answered() && peer.wrong_reply.is_none());
+        if self.timeouts.await_controls(has_peer) {
             self.timeouts.restart_timers(!self.evidence.policy.allows_overruling());
             self.expired_requests.clear();
             self.evidence.discard_timeouts();
@@ -456,7 +469,7 @@ impl Verifier {
 
     /// Returns whether any authenticated reply has arrived.
     pub fn has_answer(&self) -> bool {
-        self.has_answer
+        self.evidence.peers.iter().any(Peer::has_answered)
     }
 
     fn add_response(&mut self, id: RequestId, message: &[u8]) -> Result<(), WrongReply> {
@@ -697,7 +710,9 @@ impl Verifier {
 
     /// Closes the windows, and stalls the claims, whose time is up.
     pub fn expire_requests(&mut self) {
+        self.record_first_answer();
         let now = self.timeouts.clock().now();
+        self.mark_unreachable_machines();
         self.expired_requests
             .extend(self.timeouts.expire_requests().into_iter().map(|id| (now + READ_DELAY, id)));
         let read_time = self.timeouts.get_read_time();
@@ -717,6 +732,22 @@ impl Verifier {
             }
         }
         self.stall_claims();
+    }
+
+    /// While only entries answer, the client may have no path to any peer. No window closes then, so after its time the floor replaces it.
+    fn mark_unreachable_machines(&mut self) {
+        let lacks_path =
+            self.evidence.is_attested() && self.has_answer() && !self.timeouts.has_control_answer();
+        if std::mem::replace(&mut self.lacks_path, lacks_path) && !lacks_path {
+            self.evidence.peers.iter_mut().for_each(|peer| peer.addressless_replicas.clear());
+        }
+        for (id, RequestState { endpoint, .. }) in
+            self.requests.iter().filter(|(_, request)| lacks_path && request.ends_window)
+        {
+            if self.timeouts.estimate_expiry(*id).is_some_and(|time| time <= self.timeouts.clock().now()) {
+                self.evidence.peers[endpoint.peer].addressless_replicas.insert(endpoint.replica);
+            }
+        }
     }
 
     fn stall_claims(&mut self) {

@@ -44,15 +44,10 @@ impl Traffic {
     /// Returns the traffic of `messages` that are written together.
     pub(super) fn from_messages(messages: &[Vec<u8>], is_new_connection: bool) -> Self {
         let connect_count = usize::from(is_new_connection);
-        let packet_count = count_stream_bytes(messages, is_new_connection).div_ceil(PACKET_LENGTH);
+        let byte_count: usize = messages.iter().map(|message| message.len() + MESSAGE_OVERHEAD).sum();
+        let packet_count = (byte_count + HANDSHAKE_OVERHEAD * connect_count).div_ceil(PACKET_LENGTH);
         Self { packet_count, connect_count }
     }
-}
-
-/// Returns at least the bytes that `messages` take on a connection.
-pub(super) fn count_stream_bytes(messages: &[Vec<u8>], is_new_connection: bool) -> usize {
-    let byte_count: usize = messages.iter().map(|message| message.len() + MESSAGE_OVERHEAD).sum();
-    byte_count + HANDSHAKE_OVERHEAD * usize::from(is_new_connection)
 }
 
 /// A part of the budget, which no other part can use.

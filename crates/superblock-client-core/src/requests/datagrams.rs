@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use superblock_verifier::{Endpoint, RequestId, Timeouts};
+use superblock_verifier::{Endpoint, RequestId, SendStamp, Timeouts};
 use superblock_wire::{
     datagram::{
         ByteRange, Chunk, Cookie, DatagramReply, DatagramRequest, LARGE_CHUNK_LENGTH, RequestFlags, Tag,
@@ -37,6 +37,7 @@ pub(super) struct SentDatagram {
     endpoint: Endpoint,
     subject: Subject,
     run_time: Duration,
+    stamp: SendStamp,
     has_reply: bool,
     /// Whether a later datagram has reported its loss.
     is_reported: bool,
@@ -98,7 +99,6 @@ impl RequestTable {
                 follows_loss,
                 accepts_wait: entry.needs_admission || matches!(subject, Subject::Claim),
             });
-            timeouts.clock_mut().uplink_mut().record_send(id, datagram.len());
             // Only the last packet can take it, because an answer shows that all earlier packets have left.
             if let Some(Action::SendDatagram { endpoint: other, datagram: packet }) = self.actions.back_mut()
                 && *other == endpoint
@@ -115,6 +115,7 @@ impl RequestTable {
                 endpoint,
                 subject,
                 run_time,
+                stamp: timeouts.stamp_transmission(),
                 has_reply: false,
                 is_reported: false,
                 round_trip_count,
@@ -209,6 +210,9 @@ impl RequestTable {
         let sent = self.sent_datagrams[index].clone();
         self.sent_datagrams[index].has_reply = true;
         let (endpoint, now) = (sent.endpoint, protocol.timeouts_mut().clock().elapsed());
+        if self.entries.get(&sent.id).is_some_and(|entry| entry.is_control) {
+            protocol.timeouts_mut().clock_mut().mark_read_unrequested();
+        }
         match (reply, sent.subject.clone()) {
             (DatagramReply::Claim { signed, cookie, .. }, Subject::Claim) => {
                 if !protocol.accept_claim(sent.id, &signed) {
@@ -275,6 +279,7 @@ impl RequestTable {
             self.sent_datagrams.remove(index);
             self.record_round_trip(timeouts, timeouts.clock().run_time() - sent.run_time);
         }
+        self.record_control(timeouts, endpoint, Carrier::Datagram, sent.stamp);
         if self.entries.get(&sent.id).is_some_and(Entry::is_hello) {
             timeouts.record_answer(sent.id);
         }

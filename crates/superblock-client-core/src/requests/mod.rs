@@ -28,7 +28,8 @@ pub use admission::Tickets;
 pub use budget::{Allowance, Traffic, TrafficBudget};
 pub use interface::{Action, ConnectionId, Input, StateMachine};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use superblock_verifier::{Candidate, ConnectionFailure, Endpoint, RequestId, Timeouts};
+pub(crate) use superblock_verifier::Carrier;
+use superblock_verifier::{Candidate, ConnectionFailure, Endpoint, RequestId, SendStamp, Timeouts};
 use superblock_wire::{
     Complaint, PublicKey, Request,
     datagram::{BlockChecksum, LoadReport, Nonce, SignedClaim},
@@ -99,12 +100,6 @@ pub(crate) struct DatagramForm {
     pub(crate) data: Option<(ShortHash, Vec<Part>)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Carrier {
-    Datagram,
-    Stream,
-}
-
 /// One open request. All times are link times.
 #[derive(Debug)]
 pub(crate) struct Entry {
@@ -112,6 +107,8 @@ pub(crate) struct Entry {
     pub(crate) pending_since: Duration,
     /// Whether it tells its machine that it accepts a wait, and is held until that machine's ticket is due.
     pub(crate) needs_admission: bool,
+    /// Whether it only tests the link. A prompt answer refunds the time for which its bytes have stopped the clock.
+    pub(crate) is_control: bool,
     /// Whether it has been answered with a ticket.
     pub(crate) is_deferred: bool,
     /// The time of its first transmission, whether or not that was deferred.
@@ -410,6 +407,7 @@ impl RequestTable {
             endpoint,
             pending_since: now,
             needs_admission: false,
+            is_control: false,
             is_deferred: false,
             first_sent_at: None,
             resent_at: None,
@@ -524,6 +522,19 @@ impl RequestTable {
     fn record_read(&self, timeouts: &mut Timeouts, byte_count: usize) {
         if self.has_timed_request || self.entries.is_empty() {
             timeouts.clock_mut().record_read(byte_count);
+        }
+    }
+
+    /// Reports that `endpoint` has answered the transmission with `stamp`, and closes the connections from before an outage.
+    fn record_control(
+        &mut self,
+        timeouts: &mut Timeouts,
+        endpoint: Endpoint,
+        carrier: Carrier,
+        stamp: SendStamp,
+    ) {
+        for id in timeouts.record_control(endpoint, carrier, stamp) {
+            self.close_connection(timeouts, id);
         }
     }
 

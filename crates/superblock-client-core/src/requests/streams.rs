@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use superblock_verifier::{ConnectionFailure, RequestId, Timeouts};
+use superblock_verifier::{ConnectionFailure, RequestId, SendStamp, Timeouts};
 
 use superblock_wire::{Response, StreamHello, decode, relay::RelayRequest};
 
 use super::{
     Action, Allowance, Carrier, ConnectionId, Entry, Protocol, RequestTable, Traffic,
-    admission::insert_stream_hello, budget::count_stream_bytes, plain::PLAIN_READ_LIMIT,
+    admission::insert_stream_hello, plain::PLAIN_READ_LIMIT,
 };
 
 /// Each read stops the link clock for the time of a packet's headers. So a message may arrive in this many reads,
@@ -25,6 +25,8 @@ pub(super) struct Connection {
     is_connected: bool,
     /// The link time of its attempt, of its completed connect, or of its last message.
     active_at: Duration,
+    /// The transmission of its request, until the first message of the answer.
+    stamp: Option<SendStamp>,
     /// Whether its next message answers a [`StreamHello`].
     awaits_hello: bool,
     /// The request for attestations whose answer follows that.
@@ -74,12 +76,6 @@ impl RequestTable {
         if !self.deduct_traffic(allowance, Traffic::from_messages(&messages, is_new_connection)) {
             return;
         }
-        let uplink = protocol.timeouts_mut().clock_mut().uplink_mut();
-        let byte_count = count_stream_bytes(&messages, is_new_connection);
-        match is_new_connection {
-            true => uplink.start_connect(id, byte_count),
-            false => uplink.record_send(id, byte_count),
-        }
         let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
         let idle = self.idle_connections.extract_if(.., |idle| idle.endpoint == entry.endpoint).next();
         let connection = idle.unwrap_or_else(|| {
@@ -97,6 +93,7 @@ impl RequestTable {
             id: connection,
             is_connected: idle.is_some(),
             active_at: now,
+            stamp: Some(protocol.timeouts_mut().stamp_transmission()),
             awaits_hello,
             attachment,
             opened_at: idle.is_none().then(|| protocol.timeouts_mut().clock().run_time()),
@@ -142,9 +139,11 @@ impl RequestTable {
         byte_count: usize,
     ) {
         self.record_read(timeouts, byte_count);
-        let Some((_, state)) = connection.and_then(|connection| self.find_connection(connection)) else {
-            return;
-        };
+        let Some((_, entry)) = connection.and_then(|connection| self.find_entry(connection)) else { return };
+        if entry.is_control {
+            timeouts.clock_mut().mark_read_unrequested();
+        }
+        let state = entry.connection.as_mut().expect("the entry uses the connection");
         state.unconfirmed_byte_count = state.unconfirmed_byte_count.saturating_add(byte_count as u32);
         state.unconfirmed_read_count += 1;
         let (connection, excess_count) = (state.id, state.count_excess_reads());
@@ -197,6 +196,7 @@ impl RequestTable {
         (state.unconfirmed_byte_count, state.unconfirmed_read_count) = (0, 0);
         state.active_at = protocol.timeouts_mut().clock().now();
         let (awaits_hello, attachment) = (std::mem::take(&mut state.awaits_hello), state.attachment.take());
+        let stamp = state.stamp.take();
         let (opened_at, round_trip_count) = (state.opened_at.take(), state.round_trip_count);
         self.round_trip_count = self.round_trip_count.max(round_trip_count);
         if let Some(opened_at) = opened_at {
@@ -246,6 +246,9 @@ impl RequestTable {
             // Behind a load balancer, the newest connection is the one most likely to serve the newest claim.
             self.idle_connections.insert(0, connection);
             self.end_attempt(connection);
+        }
+        if let Some(stamp) = stamp {
+            self.record_control(protocol.timeouts_mut(), endpoint, Carrier::Stream, stamp);
         }
     }
 

@@ -346,7 +346,6 @@ impl SyncMachine {
                 }
             }
         }
-        self.dispatcher.check_link(&mut self.state);
         self.state.verifier.expire_requests();
         self.state.update_machines();
         if has_news {
@@ -398,10 +397,7 @@ impl StateMachine for SyncMachine {
                 count => self.pending_adoption = Some((chain, count)),
             };
         }
-        if !had_answer && self.state.verifier.has_answer() {
-            dispatch::replace_failed_requests(&mut self.state);
-            has_news = true;
-        }
+        has_news |= !had_answer && self.state.verifier.has_answer();
         // Most wake-ups before the first claim only read the clock.
         if is_timeout
             && self.state.evidence().claims().is_empty()
@@ -418,7 +414,8 @@ impl StateMachine for SyncMachine {
             && !batch_delay.is_zero()
             && now < self.state.options.deadline
         {
-            let batch_end = self.state.now() + batch_delay;
+            let batch_end =
+                (self.state.now() + batch_delay).min(self.dispatcher.send_controls(&mut self.state));
             return self.state.verifier.timeouts_mut().clock_mut().set_timer(batch_end);
         }
         self.advanced_at = self.state.clock().run_time();

@@ -92,21 +92,16 @@ fn a_paused_peer_blocks_no_sync() {
     }
 }
 
-/// An outage that reports no error leaves the honest claim unserved, and a stall needs no proof that the link works.
 #[test]
-#[should_panic(expected = "L7: the client's outage named an honest peer")]
 fn a_silent_outage_after_the_claims_names_no_peer() {
-    let record = crate::uplink::sync_during_outage(Duration::from_secs(2)..Duration::from_secs(17), false, false);
-    match &record.outcome.result {
-        Ok(_) => assert_adopts_honest_tip(&record),
-        Err(UndecidedReason::SilentHigherClaim { .. }) => {
-            assert_blocked_by(&record, [7]);
-            panic!("L7: the client's outage named an honest peer");
+    for end in [9, 17, 30, 60].map(Duration::from_secs) {
+        let record = crate::uplink::sync_during_outage(Duration::from_secs(2)..end, false, false);
+        match &record.outcome.result {
+            Err(reason) if end.as_secs() > 17 => assert_eq!(reason, &UndecidedReason::Deadline),
+            _ => assert_adopts_honest_tip(&record),
         }
-        Err(_) => {}
     }
 }
-
 
 /// The hostile peers' silence looks like an outage, after which the honest peer's connection is replaced.
 #[test]

@@ -57,7 +57,6 @@ fn stall_from(change_time: Duration, claim_delay: Duration, depth: u64) -> Simul
 }
 
 #[test]
-#[should_panic(expected = "T13: hostile peers delayed a sync by 20 s or more")]
 fn a_quorum_overrules_false_claims_at_the_ends_of_two_windows() {
     let mut longest_time = Duration::ZERO;
     for delays in [[4050, 5250], [3800, 3800]].map(|delays| delays.map(to_duration)) {

@@ -7,6 +7,7 @@ use superblock_testkit::{
     adversary::{Action, RelayFault},
     chains::{build_false_claim, build_stored_chain},
 };
+use superblock_wire::datagram::DatagramRequest;
 
 use crate::fixture::*;
 
@@ -72,10 +73,56 @@ fn a_silent_outage_after_the_first_answer_causes_no_lighter_tip() {
     assert_eq!(failures, [], "(is_queued, blocks_udp, start, seconds, is_honest_tip)");
 }
 
-/// The rest of the window is too short for the honest peer.
 #[test]
-fn an_outage_that_ends_late_in_a_window_lets_a_lighter_fork_win_without_monitors() {
-    assert_adopts(&sync_during_outage(to_duration(500)..to_duration(3200), false, false), &LIGHTER);
+fn an_outage_in_any_part_of_a_window_lets_no_lighter_fork_win() {
+    let mut failures = Vec::new();
+    for (is_queued, blocks_udp) in [(false, false), (false, true), (true, false), (true, true)] {
+        for start in [0, 150, 500, 1000, 1700, 2500] {
+            for duration in [400, 1100, 1700, 2300, 2700, 3200, 3800] {
+                let record = sync_during_outage(
+                    to_duration(start)..to_duration(start + duration),
+                    is_queued,
+                    blocks_udp,
+                );
+                if record.outcome.result.map(|chain| chain.tip()) != Ok(HONEST.tip()) {
+                    failures.push((is_queued, blocks_udp, start, duration));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, [], "(is_queued, blocks_udp, start, duration)");
+}
+
+#[test]
+fn no_outage_lets_a_lighter_fork_win_with_a_random_policy() {
+    let mut honest_count = 0;
+    for seed in 0..240 {
+        let start = to_duration(seed * 37 % 1500);
+        let setup =
+            set_up_outage(start..start + to_duration(2500 + seed * 61 % 9000), seed % 2 == 1, seed % 4 > 1);
+        if let Ok(chain) = (SyncSetup { seed, uses_random_policy: true, ..setup }).run_sync().outcome.result {
+            assert_eq!(chain.tip(), HONEST.tip(), "seed {seed}");
+            honest_count += 1;
+        }
+    }
+    assert!(honest_count >= 120, "honest_count is {honest_count}");
+}
+
+#[test]
+fn a_dead_peer_costs_four_control_requests_and_a_healthy_sync_none() {
+    for (dead_count, expected_count) in [(0, 0), (1, 4)] {
+        let record = create_setup(
+            &HONEST,
+            [list_silent_peers(dead_count), list_peers(&HONEST, 8 - dead_count)].concat(),
+        )
+        .run_sync();
+        assert_adopts_honest_tip(&record);
+        let datagrams = record.peers[dead_count..].iter().flat_map(|peer| &peer.datagrams);
+        let claim_count =
+            datagrams.filter(|(_, request)| matches!(request, DatagramRequest::Claim { .. })).count();
+        assert_eq!(claim_count - (8 - dead_count), expected_count);
+        assert!(record.peers[dead_count..].iter().all(|peer| peer.connection_count == 0));
+    }
 }
 
 #[test]

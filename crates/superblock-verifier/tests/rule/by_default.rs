@@ -15,6 +15,7 @@ mod clock;
 mod close_race;
 mod confirmations;
 mod contradictions;
+mod controls;
 mod counted_peers;
 mod floor;
 mod inherited_audit;
@@ -37,7 +38,6 @@ mod standing_claims;
 mod stored_chain;
 mod timeouts;
 mod updates;
-mod uplink;
 
 /// The `supporter_count` of a driver whose test sets none.
 const SUPPORTER_COUNT: usize = usize::MAX;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use superblock_chain::ValidationError;
 use superblock_proof::ProofError;
 use superblock_verifier::{
-    CLOCK_POLL_INTERVAL, Candidate, ClaimKind, Endpoint, Evidence, Missing, PeerIndex, Policy, RequestId,
-    StoredChain, Timeouts, Tip, TipIndex, VerifiedChain, Verifier, WrongReply,
+    CLOCK_POLL_INTERVAL, Candidate, Carrier, ClaimKind, Endpoint, Evidence, Missing, PeerIndex, Policy,
+    RequestId, StoredChain, Timeouts, Tip, TipIndex, VerifiedChain, Verifier, WrongReply,
 };
 use superblock_wire::{KnownTip, Response, build_unknown_tip, encode};
 
@@ -35,8 +35,24 @@ pub fn to_endpoint(peer: usize) -> Endpoint {
     Endpoint { peer, replica: 0 }
 }
 
-/// Lets the process run for `milliseconds`.
+/// Lets the process run for `milliseconds` on a link that answers each control request at once.
 pub fn advance_time(timeouts: &mut Timeouts, milliseconds: u64) {
+    for step in (0..milliseconds).step_by(500).map(|start| 500.min(milliseconds - start)) {
+        answer_controls(timeouts);
+        advance_silently(timeouts, step);
+    }
+    answer_controls(timeouts);
+}
+
+fn answer_controls(timeouts: &mut Timeouts) {
+    for carrier in [Carrier::Datagram, Carrier::Stream] {
+        let stamp = timeouts.stamp_transmission();
+        timeouts.record_control(to_endpoint(0), carrier, stamp);
+    }
+}
+
+/// Lets the process run for `milliseconds`, in which nothing arrives.
+pub fn advance_silently(timeouts: &mut Timeouts, milliseconds: u64) {
     let (clock, mut remaining) = (timeouts.clock_mut(), to_duration(milliseconds));
     while !remaining.is_zero() {
         let step = remaining.min(CLOCK_POLL_INTERVAL);

@@ -345,65 +345,11 @@ fn an_unsent_request_restarts_its_timer() {
     assert_eq!(timeouts.find_next_expiry(), Some(to_duration(6400)));
 }
 
-/// Returns timeouts whose uplink has shown 4 bytes a millisecond.
-fn create_slow_uplink() -> Timeouts {
-    let mut timeouts = create_timeouts(&[10]);
-    let id = run_request(&mut timeouts, &[]);
-    timeouts.clock_mut().uplink_mut().record_send(id, 940);
-    apply_events(&mut timeouts, id, &[Wait(250), Answer]);
-    timeouts
-}
-
-#[test]
-fn queued_packets_delay_a_timeout_until_a_later_one_is_answered() {
-    for (event, expects_timeout) in
-        [(Wait(0), false), (Cancel, false), (Failure(Unreachable, 0), false), (Answer, true), (Connect, true)]
-    {
-        let mut timeouts = create_slow_uplink();
-        let [first_id, second_id] = [(); 2].map(|()| run_request(&mut timeouts, &[FullAttempt]));
-        let uplink = timeouts.clock_mut().uplink_mut();
-        (0..40).for_each(|_| uplink.record_send(first_id, 940));
-        uplink.record_send(second_id, 100);
-        uplink.start_connect(second_id, 100);
-        apply_events(&mut timeouts, second_id, &[event]);
-        let id = run_request(&mut timeouts, &[FullAttempt, Wait(11_500)]);
-        timeouts.expire_requests();
-        assert_eq!(timeouts.has_expired(id), expects_timeout, "{event:?}");
-        advance_time(&mut timeouts, 2000);
-        timeouts.expire_requests();
-        assert!(timeouts.has_expired(id), "{event:?}");
-    }
-}
-
-#[test]
-fn the_repeated_syns_of_many_pending_connects_delay_a_timeout() {
-    for (connect_count, expects_timeout) in [(4, true), (64, false)] {
-        let mut timeouts = create_slow_uplink();
-        let ids = Vec::from_iter((0..connect_count).map(|_| run_request(&mut timeouts, &[FullAttempt])));
-        ids.iter().for_each(|id| timeouts.clock_mut().uplink_mut().start_connect(*id, 100));
-        for is_pending in [true, false] {
-            timeouts.record_lookup(to_endpoint(0), is_pending);
-            advance_time(&mut timeouts, 4500);
-        }
-        timeouts.expire_requests();
-        assert_eq!(timeouts.has_expired(ids[0]), expects_timeout);
-    }
-}
-
-#[test]
-fn a_request_does_not_time_out_while_its_repeats_are_queued() {
-    let mut timeouts = create_slow_uplink();
-    let [id, other_id] = [(); 2].map(|()| run_request(&mut timeouts, &[Datagram]));
-    (0..40).for_each(|_| timeouts.clock_mut().uplink_mut().record_send(other_id, 940));
-    apply_events(&mut timeouts, id, &[FullAttempt, Wait(8000)]);
-    assert!(timeouts.expire_requests().is_empty(), "T43: the request timed out");
-}
-
 #[test]
 fn a_refused_connect_has_an_estimated_expiry_before_it_has_a_certain_one() {
     let mut timeouts = create_timeouts(&[10]);
     let id = run_request(&mut timeouts, &[FullAttempt, Failure(Unreachable, 0)]);
-    assert_eq!((timeouts.estimate_expiry(id), timeouts.find_expiry(id)), (Some(to_duration(4000)), None));
+    assert_eq!((timeouts.estimate_expiry(id), timeouts.find_next_expiry()), (Some(to_duration(4000)), None));
     timeouts.cancel_request(id);
     assert_eq!(timeouts.estimate_expiry(id), None);
 }
@@ -413,7 +359,7 @@ fn an_extension_delays_the_expiry() {
     let mut timeouts = create_timeouts(&[10]);
     let id = run_request(&mut timeouts, &[FullAttempt]);
     timeouts.set_extension(id, to_duration(1500));
-    assert_eq!(timeouts.find_expiry(id), Some(to_duration(5500)));
+    assert_eq!(timeouts.find_next_expiry(), Some(to_duration(5500)));
 }
 
 #[test]
@@ -421,5 +367,5 @@ fn a_restarted_request_gets_its_whole_window() {
     let mut timeouts = create_timeouts(&[10]);
     let id = run_request(&mut timeouts, &[FullAttempt, Wait(3000)]);
     timeouts.restart_request(id);
-    assert_eq!(timeouts.find_expiry(id), Some(to_duration(7000)));
+    assert_eq!(timeouts.find_next_expiry(), Some(to_duration(7000)));
 }

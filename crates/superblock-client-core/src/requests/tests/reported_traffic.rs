@@ -2,15 +2,6 @@
 
 use super::*;
 
-/// Returns whether the uplink's queue delays the window of a request that is sent now.
-fn is_uplink_busy(driver: &mut Driver) -> bool {
-    let timeouts = &mut driver.protocol.timeouts;
-    let limit = TimeLimit { window: Duration::ZERO, attempt_duration: Duration::ZERO };
-    let id = timeouts.open_request(MACHINE, limit, false);
-    timeouts.record_attempt(id);
-    !timeouts.expire_requests().contains(&id)
-}
-
 /// Exhausts `allowance`, and returns the number of packets that had been deducted from it.
 fn exhaust_allowance(driver: &Driver, allowance: Allowance) -> usize {
     let deduct_packet = || driver.table.budget.deduct_traffic(allowance, Traffic::from_datagrams(1));
@@ -18,24 +9,47 @@ fn exhaust_allowance(driver: &Driver, allowance: Allowance) -> usize {
 }
 
 #[test]
-fn datagrams_connects_and_requests_on_an_idle_connection_enter_the_uplink_queue() {
-    for (endpoint, carrier) in
-        [(MACHINE, Carrier::Datagram), (OTHER_MACHINE, Carrier::Stream), (MACHINE, Carrier::Stream)]
+fn an_answer_by_either_carrier_after_an_outage_closes_the_connection_of_a_timed_request() {
+    for (carrier, outage_milliseconds) in
+        [(Carrier::Datagram, 0), (Carrier::Datagram, 3000), (Carrier::Stream, 0), (Carrier::Stream, 3000)]
     {
         let mut driver = Driver::new();
-        let id = driver.open_request(MACHINE, None);
-        let connection = driver.send_attempt(id);
-        driver.handle_input(Input::Connected(connection));
-        driver.answer_attempt(connection, b"last");
-        assert!(!is_uplink_busy(&mut driver));
-        for _ in 0..40 {
-            let id = driver.open_claim_request(endpoint);
-            driver.table.send(&mut driver.protocol, id, carrier);
-            if driver.table.find_request(connection).is_some() {
-                driver.answer_attempt(connection, UNKNOWN_TIP);
-            }
+        driver.protocol.timeouts = Timeouts::with_controls(1, to_duration(4000));
+        driver.obtain_cookie(OTHER_MACHINE, 100);
+        let id = driver.open_claim_request(MACHINE);
+        driver.protocol.timeouts.require_controls(id, true);
+        (0..3).for_each(|_| _ = driver.send_flight(id));
+        driver.send_attempt(id);
+        driver.advance_clock(outage_milliseconds);
+        match carrier {
+            Carrier::Datagram => driver.obtain_cookie(OTHER_MACHINE, 100),
+            Carrier::Stream => _ = driver.open_idle_connection(OTHER_MACHINE),
         }
-        assert!(is_uplink_busy(&mut driver), "{carrier:?} to {endpoint:?}");
+        assert_eq!(driver.get_entry(id).has_connection(), outage_milliseconds == 0, "{carrier:?}");
+    }
+}
+
+#[test]
+fn only_the_reply_to_a_control_request_is_refundable() {
+    for (carrier, is_control) in [
+        (Carrier::Datagram, false),
+        (Carrier::Datagram, true),
+        (Carrier::Stream, false),
+        (Carrier::Stream, true),
+    ] {
+        let mut driver = Driver::new();
+        driver.obtain_cookie(OTHER_MACHINE, 100);
+        let id = driver.open_claim_request(MACHINE);
+        driver.table.entries.get_mut(&id).unwrap().is_control = is_control;
+        driver.advance_clock(100);
+        if carrier == Carrier::Datagram {
+            let tag = driver.send_flight(id)[0].get_tag();
+            driver.receive_reply(&build_claim_reply(tag));
+        } else {
+            let connection = Some(driver.send_attempt(id));
+            driver.handle_input(Input::Bytes { connection, byte_count: 100 });
+        }
+        assert_eq!(driver.timeouts().clock().refundable_duration().is_zero(), !is_control, "{carrier:?}");
     }
 }
 

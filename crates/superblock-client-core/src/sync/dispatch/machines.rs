@@ -278,7 +278,10 @@ impl SyncState {
                 && !self.evidence().peers()[entry.endpoint.peer].has_answered()
                 && !self.verifier.timeouts().has_expired(id);
             let end = entry.first_attempt_at?.saturating_add(self.evidence().policy().claim_timeout);
-            is_awaited.then_some(end)
+            let is_prolonged =
+                |time: Duration| time.saturating_sub(end) > self.evidence().policy().claim_timeout / 8;
+            (is_awaited && self.verifier.timeouts().estimate_expiry(id).is_none_or(is_prolonged))
+                .then_some(end)
         })
     }
 
@@ -326,7 +329,7 @@ impl SyncState {
     fn find_overdue_time(&self, entry: &Entry, purpose: Purpose) -> Option<Duration> {
         let delay = self.get_hedge_delay();
         match purpose {
-            Purpose::Probe | Purpose::LinkProbe | Purpose::Relay => None,
+            Purpose::Control | Purpose::Relay => None,
             _ if entry.failed_attempt_count > 0 => Some(Duration::ZERO),
             Purpose::Claim(_) => match entry.first_attempt_at {
                 Some(time) if entry.flight_count >= ATTEMPT_DATAGRAM_COUNT && self.has_datagram_answer() => {

@@ -5,7 +5,7 @@
 //! | `state`, `machines` | the open requests, and how each machine has answered |
 //! | `attestations`, `prefetch` | what the entry is asked before the draw |
 //! | `claims`, `relays`, `rounds` | which machines get the plan's requests |
-//! | `link_check`, `probes`, `first_answer` | whether silence is the fault of the client's link |
+//! | `controls` | whether silence is the fault of the client's link |
 //! | `complaints`, `report` | what the monitors and the caller learn about the peers |
 //!
 //! The table, the tickets and the scheduler are private to this module. The planner sees only what is `pub(in crate::sync)`.
@@ -13,11 +13,9 @@
 mod attestations;
 mod claims;
 mod complaints;
-mod first_answer;
-mod link_check;
+mod controls;
 mod machines;
 mod prefetch;
-mod probes;
 #[cfg(feature = "random-policy")]
 mod random_policy;
 mod relays;
@@ -33,11 +31,8 @@ use superblock_verifier::{Endpoint, UndecidedReason, VerifiedChain};
 #[cfg(feature = "random-policy")]
 pub(super) use self::random_policy::RandomPolicy;
 pub use self::report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
-use self::{
-    attestations::AttestationFetch, complaints::Complaints, link_check::LinkCheck, probes::Probes,
-    relays::Relays,
-};
-pub(super) use self::{first_answer::replace_failed_requests, machines::Service, state::SyncState};
+use self::{attestations::AttestationFetch, complaints::Complaints, controls::Controls, relays::Relays};
+pub(super) use self::{machines::Service, state::SyncState};
 use super::{
     CandidateList, Transport,
     plan::{Plan, build_plan},
@@ -61,8 +56,7 @@ pub(super) struct Dispatcher {
     /// `None` for a list without monitors.
     monitors: Option<(AttestationFetch, Complaints)>,
     relays: Relays,
-    probes: Probes,
-    link_check: LinkCheck,
+    controls: Controls,
     /// The last result of the search for an entry, if the last step needed one.
     admission: Option<Admission>,
 }
@@ -83,8 +77,7 @@ impl Dispatcher {
             monitors: (!list.monitors.is_empty())
                 .then(|| (AttestationFetch::default(), Complaints::new(list))),
             relays: Relays::default(),
-            probes: Probes::default(),
-            link_check: LinkCheck::default(),
+            controls: Controls::default(),
             admission: None,
         }
     }
@@ -157,9 +150,9 @@ impl Dispatcher {
         *self.admission.insert(state.seek_entry(&mut self.scheduler))
     }
 
-    /// Keeps the windows open while the link may be down. This must precede each expiry of requests.
-    pub(super) fn check_link(&mut self, state: &mut SyncState) {
-        self.link_check.restart_unconfirmed_windows(state);
+    /// Sends the control requests that are due, without a step. Returns the time at which more are.
+    pub(super) fn send_controls(&mut self, state: &mut SyncState) -> Duration {
+        self.controls.send_requests(state)
     }
 
     /// Returns a new plan, and opens its requests.
@@ -180,7 +173,6 @@ impl Dispatcher {
     /// Sends what is due of the requests that `plan` needs.
     pub(super) fn send_requests(&mut self, state: &mut SyncState, plan: &Plan) {
         let scheduler = &mut self.scheduler;
-        self.probes.send_probe(state);
         state.send_websocket_hello(scheduler);
         let (claim_needs, mut needs_entry) = self.relays.send_requests(state, scheduler, plan);
         prefetch::continue_prefetch(state, scheduler, plan);
@@ -208,9 +200,9 @@ impl Dispatcher {
             state.entries.cancel_hellos(&mut (&mut state.table, &mut state.verifier));
         }
         claims::send_claim_requests(state, &mut self.scheduler, &claim_needs);
-        let probe_time = self.link_check.send_probes(state);
+        let control_time = self.controls.send_requests(state);
         self.scheduler
-            .wake_at(probe_time.min(state.find_next_change()).min(claims::find_refresh_time(state, plan)));
+            .wake_at(control_time.min(state.find_next_change()).min(claims::find_refresh_time(state, plan)));
     }
 
     /// Replaces [`Self::replace_plan`] and [`Self::send_requests`].
@@ -227,7 +219,11 @@ impl Dispatcher {
         {
             fetch.send_requests(state, &mut self.scheduler);
         }
-        policy.run_step(state, &mut self.scheduler)
+        let result = policy.run_step(state, &mut self.scheduler);
+        if result.is_none() && !policy.draw_mistake() {
+            self.scheduler.wake_at(self.controls.send_requests(state));
+        }
+        result
     }
 
     /// Returns the driver's time until which the sync waits for its admission, and whether that is too late for its deadline.
@@ -254,7 +250,7 @@ impl Dispatcher {
         let due_time = self.find_queue_end(state).map(|(time, _)| time);
         let outcome = report::build_outcome(state, result, due_time);
         state.cancel_all_requests();
-        (self.relays, self.probes, self.link_check, self.admission) = Default::default();
+        (self.relays, self.controls, self.admission) = Default::default();
         outcome
     }
 }

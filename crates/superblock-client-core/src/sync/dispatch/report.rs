@@ -159,12 +159,14 @@ pub(super) fn build_outcome(
 impl SyncState {
     /// Returns the reason for a sync whose time or budget has run out.
     ///
-    /// With load, a local failure or no budget, it has held requests back, so a slow peer may be honest. It then names only the
+    /// With load, a local failure, an outage or no budget, requests may not have arrived, so a slow peer may be honest. It then names only the
     /// peers that have timed out, have failed as many connects as in a timeout, have given only tickets, or have named a known tip.
     pub(in crate::sync) fn explain_deadline(&self, plan: &Plan) -> UndecidedReason {
         let (mut reason, evidence) = (plan.explain_deadline(self), self.evidence());
-        let has_held_requests =
-            self.is_loaded || self.table.is_over_budget() || self.table.has_local_failure();
+        let has_held_requests = self.is_loaded
+            || self.table.is_over_budget()
+            || self.table.has_local_failure()
+            || self.verifier.timeouts().has_unconfirmed_link();
         let (UndecidedReason::SilentHigherClaim { peers, .. }, true) = (&mut reason, has_held_requests)
         else {
             return reason;

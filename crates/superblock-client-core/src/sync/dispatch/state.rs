@@ -28,10 +28,8 @@ use crate::{
 pub(super) enum Purpose {
     Claim(ClaimKind),
     Relay,
-    /// A claim whose delay shows whether a flood fills the link.
-    Probe,
     /// A claim whose arrival shows that the link works.
-    LinkProbe,
+    Control,
     Round {
         tip: TipIndex,
         extent: Option<ProofExtent>,
@@ -283,13 +281,6 @@ impl SyncState {
             }
         }
 
-        // A prompt answer refunds the time for which the probe's own reply has stopped the clock.
-        if let Input::Bytes { connection: Some(connection), .. } = input
-            && let Some(id) = self.table.find_request(connection)
-            && self.purposes.get(&id).is_some_and(|(_, purpose)| *purpose == Purpose::LinkProbe)
-        {
-            self.verifier.timeouts_mut().clock_mut().mark_read_unrequested();
-        }
         if let Input::ReplicaCount { peer, count } = input {
             self.entries.order.add_replicas(peer, count);
             self.websockets.add_replicas(peer, count);
@@ -343,14 +334,17 @@ impl SyncState {
         let asks_claim = purpose != Purpose::Relay && self.evidence().find_drawn_peer(endpoint).is_some();
         let (needs_admission, nonce) = (data.is_some(), asks_claim.then(|| self.verifier.get_nonce(id)));
         let form = self.verifier.uses_datagrams(endpoint).then_some(DatagramForm { nonce, data });
-        self.table.insert(self.verifier.timeouts(), id, endpoint, form).needs_admission = needs_admission;
+        let entry = self.table.insert(self.verifier.timeouts(), id, endpoint, form);
+        (entry.needs_admission, entry.is_control) = (needs_admission, purpose == Purpose::Control);
         self.purposes.insert(id, (endpoint, purpose));
     }
 
-    /// `purpose` is [`Purpose::Claim`] or a probe.
+    /// `purpose` is [`Purpose::Claim`] or [`Purpose::Control`].
     pub(super) fn open_claim_request(&mut self, endpoint: Endpoint, purpose: Purpose) -> RequestId {
-        let kind = if let Purpose::Claim(kind) = purpose { kind } else { ClaimKind::Refresh };
-        let id = self.verifier.open_claim_request(endpoint, kind);
+        let id = match purpose {
+            Purpose::Claim(kind) => self.verifier.open_claim_request(endpoint, kind),
+            _ => self.verifier.open_control_request(endpoint),
+        };
         self.insert_request(id, endpoint, purpose, Vec::new());
         if matches!(purpose, Purpose::Claim(_)) {
             self.machines.entry(endpoint).or_default().claim_request =

@@ -2,11 +2,19 @@
 //!
 //! Time counts against a machine only during a *full attempt*: three datagrams have been sent, where UDP
 //! applies, and the request is pending on a connection. A caller that delays or omits an attempt thus
-//! delays the timeout, and never causes one.
+//! delays the timeout, and never causes one. The same holds for the [control requests](controls), without whose answers
+//! no window closes and no claim stalls.
+
+mod clock;
+mod controls;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::LinkClock;
+use self::controls::{ControlLimits, ControlSeries, JITTER_TOLERANCE};
+pub use self::{
+    clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD},
+    controls::{Carrier, SendStamp},
+};
 
 /// The datagrams of a full attempt.
 pub const ATTEMPT_DATAGRAM_COUNT: u32 = 3;
@@ -86,9 +94,14 @@ struct Timer {
     /// The counted time that its restart has removed. `None` while it can be restarted.
     restarted_duration: Option<Duration>,
     has_expired: bool,
-    awaits_uplink: bool,
-    /// With `awaits_uplink`, the time from which its full attempt counts at the earliest, because its packets may be queued until then.
-    attempt_start: Duration,
+    /// Set if it needs control requests, to their carrier.
+    control_carrier: Option<Carrier>,
+    /// Whether its timeout can permit an adoption. If not, one control request at its end suffices.
+    permits_adoption: bool,
+    /// Whether UDP applied when it was opened.
+    accepts_datagram_controls: bool,
+    /// `None` until its full attempt starts.
+    controls: Option<ControlSeries>,
     /// While its machine [may be overloaded](MachineRecord::may_be_overloaded), it does not expire within this time of the
     /// [restart](Timeouts::restart_timers) of the timers.
     overload_deadline: Duration,
@@ -106,29 +119,8 @@ impl Timer {
         self.updated_at = self.updated_at.max(now);
     }
 
-    /// Returns the time at which it expires if its full attempt continues.
-    fn estimate_expiry_time(
-        &self,
-        scale: f64,
-        machines: &BTreeMap<Endpoint, MachineRecord>,
-        awaits_overloaded_machines: bool,
-        restarted_at: Duration,
-    ) -> Option<Duration> {
-        let machine = machines.get(&self.endpoint).filter(|machine| machine.lookup_start.is_none())?;
-        let [window, attempt_duration] = [self.limit.window, self.limit.attempt_duration].map(|duration| {
-            Duration::try_from_secs_f64(duration.as_secs_f64() * scale).ok()?.checked_add(self.extension)
-        });
-        let attempt_end =
-            self.updated_at.checked_add(attempt_duration?.saturating_sub(self.counted_duration))?;
-        let attempt_end = attempt_end.max(self.attempt_start.checked_add(attempt_duration?)?);
-        let start = self.first_sent_at?.max(machine.lookup_end);
-        let time = attempt_end.max(start.checked_add(window?)?);
-        let time = if awaits_overloaded_machines && machine.may_be_overloaded() {
-            time.max(restarted_at.max(self.restarted_at).saturating_add(self.overload_deadline))
-        } else {
-            time
-        };
-        (self.missing_datagram_count == 0 && !self.has_expired).then_some(time)
+    fn discard_attempt(&mut self) {
+        (self.counted_duration, self.controls) = (Duration::ZERO, None);
     }
 }
 
@@ -174,9 +166,23 @@ pub struct Timeouts {
     backlog: Option<Backlog>,
     awaits_overloaded_machines: bool,
     restarted_at: Duration,
+    /// The listed peers, which are the first endpoints, and the claim timeout. Other nodes can have a path of their own.
+    peer_count: usize,
+    claim_timeout: Duration,
+    /// Whether any peer could answer a control request.
+    awaits_controls: bool,
+    transmission_count: u64,
+    /// By carrier, whether a peer has answered.
+    has_answers: [bool; 2],
+    has_had_outage: bool,
 }
 
 impl Timeouts {
+    /// Returns timers for which the answers of the first `peer_count` nodes are controls, in windows of `claim_timeout`.
+    pub fn with_controls(peer_count: usize, claim_timeout: Duration) -> Self {
+        Self { peer_count, claim_timeout, ..Self::default() }
+    }
+
     /// Returns the clock.
     pub fn clock(&self) -> &LinkClock {
         &self.clock
@@ -218,10 +224,11 @@ impl Timeouts {
             retry_run_time: None,
             counted_duration: Duration::ZERO,
             updated_at: self.clock.now(),
-
             has_expired: false,
-            awaits_uplink: true,
-            attempt_start: Duration::ZERO,
+            control_carrier: None,
+            permits_adoption: false,
+            accepts_datagram_controls: uses_datagrams,
+            controls: None,
             overload_deadline: Duration::ZERO,
             restarted_at: Duration::ZERO,
             extension: Duration::ZERO,
@@ -241,9 +248,96 @@ impl Timeouts {
         self.timers.entry(id).and_modify(|timer| timer.extension = extension);
     }
 
-    /// Lets the full attempt at `id` count while its repeats may be queued on the uplink. Its timeout must permit no adoption.
-    pub(crate) fn ignore_queued_repeats(&mut self, id: RequestId) {
-        self.timers.entry(id).and_modify(|timer| timer.awaits_uplink = false);
+    /// Lets the new request `id` expire only with answered control requests, once the sync has a peer to ask.
+    pub fn require_controls(&mut self, id: RequestId, permits_adoption: bool) {
+        self.timers.entry(id).and_modify(|timer| {
+            let uses_datagrams = timer.uses_datagrams && self.has_answers[Carrier::Datagram as usize];
+            timer.control_carrier = Some(if uses_datagrams { Carrier::Datagram } else { Carrier::Stream });
+            timer.permits_adoption = permits_adoption;
+        });
+    }
+
+    /// Records whether any peer could answer a control request. Returns whether that is new: the timeouts until then count for no adoption.
+    pub(crate) fn await_controls(&mut self, has_peer: bool) -> bool {
+        !std::mem::replace(&mut self.awaits_controls, has_peer) && has_peer
+    }
+
+    /// Returns the stamp of a transmission that leaves now.
+    pub fn stamp_transmission(&mut self) -> SendStamp {
+        self.transmission_count += 1;
+        SendStamp { sequence_number: self.transmission_count - 1, time: self.clock.now() }
+    }
+
+    /// Returns whether a peer has answered directly.
+    pub(crate) fn has_control_answer(&self) -> bool {
+        self.has_answers.contains(&true)
+    }
+
+    /// Records that `endpoint` has answered the transmission with `stamp` by `carrier`.
+    ///
+    /// Returns the requests that start again because this ends an outage. The caller must close their connections, whose packets
+    /// the kernel now repeats too rarely.
+    pub fn record_control(
+        &mut self,
+        endpoint: Endpoint,
+        carrier: Carrier,
+        stamp: SendStamp,
+    ) -> Vec<RequestId> {
+        if endpoint.peer >= self.peer_count {
+            return Vec::new();
+        }
+        self.has_answers[carrier as usize] = true;
+        let (now, mut outage_ids) = (self.clock.now(), Vec::new());
+        let timers =
+            self.timers.iter().filter(|(_, timer)| !timer.has_expired && timer.control_carrier.is_some());
+        for (id, limits) in Vec::from_iter(timers.map(|(id, timer)| (*id, self.get_timer_limits(timer)))) {
+            let timer = self.timers.get_mut(&id).expect("the timer has just been listed");
+            // Connections replace the datagrams only after an outage of those.
+            if match carrier {
+                Carrier::Datagram => timer.accepts_datagram_controls,
+                Carrier::Stream => {
+                    timer.controls.is_some_and(|controls| controls.has_gap_before(stamp, limits))
+                }
+            } {
+                timer.control_carrier = Some(carrier);
+            }
+            if timer.control_carrier == Some(carrier)
+                && timer
+                    .controls
+                    .as_mut()
+                    .is_some_and(|controls| !controls.add_answer(carrier, stamp, now, limits))
+            {
+                timer.missing_datagram_count = timer.missing_datagram_count.max(timer.uses_datagrams.into());
+                self.restart_request(id);
+                outage_ids.push(id);
+            }
+        }
+        self.has_had_outage |= !outage_ids.is_empty();
+        outage_ids
+    }
+
+    /// Returns the time at which the full attempts that take their controls by `carrier` need the next one.
+    pub fn find_control_time(&self, carrier: Carrier) -> Option<Duration> {
+        let timers = self.timers.iter().filter(|(_, timer)| {
+            self.awaits_controls
+                && timer.control_carrier == Some(carrier)
+                && self.clock.now() <= timer.attempt_end.saturating_add(RETRY_TOLERANCE)
+        });
+        timers.filter_map(|(id, timer)| self.find_control_due_time(timer, self.estimate_expiry(*id)?)).min()
+    }
+
+    /// Returns whether an outage has restarted a timer, or a control request has been due for longer than a window.
+    pub fn has_unconfirmed_link(&self) -> bool {
+        let mut times = [Carrier::Datagram, Carrier::Stream]
+            .into_iter()
+            .filter_map(|carrier| self.find_control_time(carrier));
+        self.has_had_outage || times.any(|time| self.clock.now().saturating_sub(time) > self.claim_timeout)
+    }
+
+    fn find_control_due_time(&self, timer: &Timer, expiry_time: Duration) -> Option<Duration> {
+        let limits = self.get_timer_limits(timer);
+        let late_time = timer.first_sent_at?.saturating_add((limits.interval / 2).max(3 * limits.round_trip));
+        timer.controls?.find_due_time(expiry_time, late_time, limits)
     }
 
     /// Returns whether `id` is neither answered nor cancelled. An expired request stays open.
@@ -263,14 +357,15 @@ impl Timeouts {
         timer.update_count(now);
         let (was_counting, counted_duration) =
             (is_counting(timer) && timer.first_sent_at.is_some(), timer.counted_duration);
-        timer.first_sent_at.get_or_insert_with(|| self.clock.compute_window_start());
+        timer.first_sent_at.get_or_insert(now);
         update(timer, self.machines.entry(timer.endpoint).or_default());
         if is_counting(timer) && (!was_counting || timer.counted_duration < counted_duration) {
             // Time from before this attempt or restart must not be refunded into it.
             self.clock.refund_time(Duration::ZERO);
-            if timer.awaits_uplink && timer.counted_duration.is_zero() {
-                timer.attempt_start = self.clock.compute_window_start();
-            }
+        }
+        if is_counting(timer) {
+            let start = SendStamp { sequence_number: self.transmission_count, time: timer.updated_at };
+            timer.controls.get_or_insert(ControlSeries::new(start));
         }
     }
 
@@ -281,10 +376,13 @@ impl Timeouts {
         if is_pending {
             machine.lookup_start.get_or_insert(now);
         } else if machine.lookup_start.take().is_some() {
-            machine.lookup_end = self.clock.compute_window_start();
-            for timer in self.timers.values_mut().filter(|timer| timer.endpoint == endpoint) {
-                timer.update_count(now);
-                timer.counted_duration = Duration::ZERO;
+            machine.lookup_end = now;
+            let timers = self
+                .timers
+                .iter()
+                .filter(|(_, timer)| timer.endpoint == endpoint && timer.first_sent_at.is_some());
+            for id in Vec::from_iter(timers.map(|(id, _)| *id)) {
+                self.record_unsent_request(id);
             }
         }
     }
@@ -319,13 +417,13 @@ impl Timeouts {
             self.timers.values_mut().filter(|timer| timer.endpoint == endpoint && timer.uses_datagrams)
         {
             timer.missing_datagram_count = (timer.missing_datagram_count + 1).min(ATTEMPT_DATAGRAM_COUNT);
-            timer.counted_duration = Duration::ZERO;
+            timer.discard_attempt();
         }
     }
 
     /// Records that the client's device or proxy has held back the attempt at `id` until now. Its timer starts again.
     pub fn record_unsent_request(&mut self, id: RequestId) {
-        self.update_timer(id, |timer, _| timer.counted_duration = Duration::ZERO);
+        self.update_timer(id, |timer, _| timer.discard_attempt());
     }
 
     /// Gives `id` all the time of a request that is first sent now.
@@ -368,7 +466,7 @@ impl Timeouts {
                     run_time.saturating_sub(time)
                 });
             if lateness > RETRY_TOLERANCE {
-                timer.counted_duration = Duration::ZERO;
+                timer.discard_attempt();
             }
             (timer.attempt_end, timer.retry_run_time) = (Duration::MAX, None);
         });
@@ -377,7 +475,6 @@ impl Timeouts {
     /// Records that the connect for `id` has completed. The first restarts its timer, until the machine's answers
     /// have together taken one whole timeout more than their limits.
     pub fn record_connect(&mut self, id: RequestId) {
-        self.clock.uplink_mut().complete_connect(id);
         let run_time = self.clock.run_time();
         self.update_timer(id, |timer, machine| {
             machine.connected_at = Some(run_time);
@@ -392,9 +489,6 @@ impl Timeouts {
 
     /// Records that the connection of `id` has failed, after `wasted_byte_count` bytes that formed no message.
     pub fn record_failure(&mut self, id: RequestId, failure: ConnectionFailure, wasted_byte_count: u32) {
-        self.clock
-            .uplink_mut()
-            .end_connect(id, matches!(failure, ConnectionFailure::Unreachable | ConnectionFailure::Local));
         let run_time = self.clock.run_time();
         self.update_timer(id, |timer, machine| {
             machine.has_rejected_connection |= match failure {
@@ -416,7 +510,8 @@ impl Timeouts {
             timer.retry_run_time =
                 (delay <= REFUSAL_RETRY_DELAY).then(|| timer.retry_run_time.unwrap_or(run_time + delay));
             if failure == ConnectionFailure::Local {
-                (timer.counted_duration, timer.updated_at) = (Duration::ZERO, timer.attempt_end);
+                timer.discard_attempt();
+                timer.updated_at = timer.attempt_end;
             }
         });
     }
@@ -442,7 +537,6 @@ impl Timeouts {
     /// Received bytes stop the clock for as long as a slow link would need for them, so on a fast link a
     /// modest flood could stop it for good. A prompt answer shows that the flood has built no queue.
     pub fn record_answer(&mut self, id: RequestId) {
-        self.clock.uplink_mut().end_request(id, true);
         let limit = PROMPT_ANSWER_DURATION.max(2 * self.round_trip.unwrap_or_default());
         let Some(mut timer) = self.timers.remove(&id) else { return };
         timer.update_count(self.clock.now());
@@ -456,7 +550,6 @@ impl Timeouts {
 
     /// Closes `id` without an answer. Its time counts against nobody.
     pub fn cancel_request(&mut self, id: RequestId) {
-        self.clock.uplink_mut().end_request(id, false);
         self.timers.remove(&id);
     }
 
@@ -465,25 +558,56 @@ impl Timeouts {
         self.round_trip.map_or(2.0, |round_trip| round_trip.div_duration_f64(NOMINAL_ROUND_TRIP).max(1.0))
     }
 
-    /// Returns the earliest time at which a request expires if nothing else happens.
+    fn scale_duration(&self, duration: Duration) -> Option<Duration> {
+        Duration::try_from_secs_f64(duration.as_secs_f64() * self.compute_scale()).ok()
+    }
+
+    /// With the default window on a fast link, the interval is about 1.25 s, and the longest gap 1.7 s plus two round trips.
+    fn get_timer_limits(&self, timer: &Timer) -> ControlLimits {
+        let [window, claim_timeout] = [timer.limit.window, self.claim_timeout]
+            .map(|duration| self.scale_duration(duration).unwrap_or(Duration::MAX));
+        let round_trip = self.round_trip.unwrap_or_default() + JITTER_TOLERANCE;
+        let (interval, duration) = if timer.permits_adoption {
+            (claim_timeout / 10 * 3, window / 20 * 17)
+        } else {
+            (window, Duration::ZERO)
+        };
+        let longest_gap = interval.saturating_add(claim_timeout / 10 + 2 * round_trip);
+        ControlLimits { round_trip, interval: interval.saturating_add(round_trip / 2), longest_gap, duration }
+    }
+
+    /// Returns the earliest time at which a request expires if nothing else happens, and its control requests are answered.
     pub fn find_next_expiry(&self) -> Option<Duration> {
         self.timers.keys().filter_map(|id| self.find_expiry(*id)).min()
     }
 
-    /// Returns the time at which `id` expires if nothing else happens.
-    pub fn find_expiry(&self, id: RequestId) -> Option<Duration> {
-        self.estimate_expiry(id).filter(|time| *time <= self.timers[&id].attempt_end)
+    /// Like [`Self::estimate_expiry`], but `None` while `id` waits for a connection attempt, or only for a control request.
+    fn find_expiry(&self, id: RequestId) -> Option<Duration> {
+        let (timer, time) = (&self.timers[&id], self.estimate_expiry(id)?);
+        let is_confirmed = !self.awaits_controls
+            || timer.control_carrier.is_none()
+            || (timer.controls.is_some() && self.find_control_due_time(timer, time).is_none());
+        (time <= timer.attempt_end && (is_confirmed || time > self.clock.now())).then_some(time)
     }
 
-    /// Returns the time at which `id` expires if each of its failed connections is retried in time.
+    /// Returns the time at which `id` expires if each of its failed connections is retried, and each control request answered, in time.
     pub fn estimate_expiry(&self, id: RequestId) -> Option<Duration> {
-        let timer = self.timers.get(&id)?;
-        timer.estimate_expiry_time(
-            self.compute_scale(),
-            &self.machines,
-            self.awaits_overloaded_machines,
-            self.restarted_at,
-        )
+        let timer =
+            self.timers.get(&id).filter(|timer| timer.missing_datagram_count == 0 && !timer.has_expired)?;
+        let machine = self.machines.get(&timer.endpoint).filter(|machine| machine.lookup_start.is_none())?;
+        let [window, attempt_duration] = [timer.limit.window, timer.limit.attempt_duration]
+            .map(|duration| self.scale_duration(duration)?.checked_add(timer.extension));
+        let mut time =
+            timer.updated_at.checked_add(attempt_duration?)?.saturating_sub(timer.counted_duration);
+        time = time.max(timer.first_sent_at?.max(machine.lookup_end).checked_add(window?)?);
+        if let Some(controls) = timer.controls.filter(|_| timer.permits_adoption) {
+            time = time.max(controls.find_earliest_expiry(self.get_timer_limits(timer)));
+        }
+        if self.awaits_overloaded_machines && machine.may_be_overloaded() {
+            time =
+                time.max(self.restarted_at.max(timer.restarted_at).saturating_add(timer.overload_deadline));
+        }
+        Some(time)
     }
 
     /// Returns the requests that have timed out since the last call.

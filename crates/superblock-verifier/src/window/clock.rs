@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use crate::UplinkQueue;
-
 /// The runtime's timers stop while a phone is suspended, so a driver wakes at least this often.
 pub const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A longer pause of the process is a suspension, after which no claim is fresh.
@@ -11,13 +9,11 @@ pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(5);
 /// An input that is later than this shows that the process did not run.
 const SCHEDULING_TOLERANCE: Duration = Duration::from_millis(100);
 /// The time of one byte on the slowest supported link, 16 kbit/s, with its packet's overhead.
-pub(crate) const LONGEST_BYTE_DURATION: Duration = Duration::from_micros(600);
+const LONGEST_BYTE_DURATION: Duration = Duration::from_micros(600);
 /// The time of one byte at 400 kbit/s. A link that has been faster can still fall to that rate.
-pub(crate) const SHORTEST_BYTE_DURATION: Duration = Duration::from_micros(20);
+const SHORTEST_BYTE_DURATION: Duration = Duration::from_micros(20);
 /// The IPv6 and TCP headers. Even an empty packet occupies the link.
-pub(crate) const PACKET_HEADER_BYTES: usize = 60;
-/// The part of a packet's wait in the [`UplinkQueue`] that counts against its peer.
-const UPLINK_DELAY_TOLERANCE: Duration = Duration::from_millis(1000);
+const PACKET_HEADER_BYTES: usize = 60;
 
 /// Measures *link time*: the driver's time without the intervals in which the process did not run or
 /// the link may have been busy receiving. No peer times out for either.
@@ -38,7 +34,6 @@ pub struct LinkClock {
     /// An upper bound from the best rate that the link has shown.
     byte_duration: Option<Duration>,
     is_suspended: bool,
-    uplink: UplinkQueue,
 }
 
 impl LinkClock {
@@ -77,16 +72,6 @@ impl LinkClock {
         self.wake_time = self.elapsed + link_time.saturating_sub(self.now()).min(CLOCK_POLL_INTERVAL);
     }
 
-    /// Returns the queue to which the caller reports what it sends.
-    pub fn uplink_mut(&mut self) -> &mut UplinkQueue {
-        &mut self.uplink
-    }
-
-    /// Returns the link time at which the window of a request that is sent now starts.
-    pub(crate) fn compute_window_start(&self) -> Duration {
-        self.now() + self.uplink.compute_delay().saturating_sub(UPLINK_DELAY_TOLERANCE)
-    }
-
     /// Moves to the driver's time `elapsed`.
     pub fn advance_to(&mut self, elapsed: Duration) {
         let elapsed = elapsed.max(self.elapsed);
@@ -99,7 +84,6 @@ impl LinkClock {
         } else {
             self.run_time += elapsed - self.elapsed;
         }
-        self.uplink.advance_by(elapsed - self.elapsed);
         self.elapsed = elapsed;
     }
 

@@ -1,0 +1,103 @@
+//! The proof that the client's link has worked throughout a timeout.
+//!
+//! A link that drops or queues all packets reports no error. It differs from a dead peer only in that the other peers are
+//! silent too. So a full attempt counts only between the answers to *control requests*: any transmissions to a listed peer
+//! that followed it.
+
+use std::time::Duration;
+
+/// A round trip may exceed the lowest by this much without delaying a timeout.
+pub(super) const JITTER_TOLERANCE: Duration = Duration::from_millis(50);
+
+/// How a request travels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carrier {
+    /// UDP.
+    Datagram,
+    /// A Noise connection.
+    Stream,
+}
+
+/// The position and the link time of one transmission.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendStamp {
+    pub(super) sequence_number: u64,
+    pub(super) time: Duration,
+}
+
+/// What the control requests of one timer must meet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ControlLimits {
+    /// The time for a prompt answer.
+    pub(super) round_trip: Duration,
+    /// The time from one control request to the next.
+    pub(super) interval: Duration,
+    /// The most time between two answered ones that is no outage. It leaves time to repeat a lost one.
+    pub(super) longest_gap: Duration,
+    /// The least time from the first one to the timeout.
+    pub(super) duration: Duration,
+}
+
+/// The answered control requests since the start of a full attempt, without an outage between them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct ControlSeries {
+    /// The last of them, or the start of the attempt.
+    last_stamp: SendStamp,
+    /// The times of the first answer since the link has last stalled, and of the last answer.
+    answer_times: Option<(Duration, Duration)>,
+}
+
+impl ControlSeries {
+    pub(super) fn new(start: SendStamp) -> Self {
+        Self { last_stamp: start, answer_times: None }
+    }
+
+    /// Returns whether an outage can lie between the last answered request and the transmission with `stamp`.
+    pub(super) fn has_gap_before(&self, stamp: SendStamp, limits: ControlLimits) -> bool {
+        stamp.time.saturating_sub(self.last_stamp.time) > limits.longest_gap
+    }
+
+    /// Adds the answer at `now` to the transmission with `stamp`. Returns false if packets may have been lost in an outage.
+    pub(super) fn add_answer(
+        &mut self,
+        carrier: Carrier,
+        stamp: SendStamp,
+        now: Duration,
+        limits: ControlLimits,
+    ) -> bool {
+        if stamp.sequence_number < self.last_stamp.sequence_number || stamp.time < self.last_stamp.time {
+            return true;
+        }
+        let (first_time, last_time) = self.answer_times.unwrap_or((now, now));
+        let (has_gap, is_delayed) =
+            (self.has_gap_before(stamp, limits), now.saturating_sub(last_time) > limits.longest_gap);
+        (self.last_stamp, self.answer_times) =
+            (stamp, Some((if is_delayed { now } else { first_time }, now)));
+        // A delayed datagram has waited in a queue, but a connection also hides a loss as a delay.
+        !has_gap && (!is_delayed || carrier == Carrier::Datagram)
+    }
+
+    /// Returns the earliest time of the timeout. It counts from the time by which the attempt has left the uplink.
+    pub(super) fn find_earliest_expiry(&self, limits: ControlLimits) -> Duration {
+        let start_time = self
+            .answer_times
+            .map_or(self.last_stamp.time, |(time, _)| time.saturating_sub(limits.round_trip));
+        start_time.saturating_add(limits.duration)
+    }
+
+    /// Returns the latest time for the next control request that does not delay a timeout at `expiry_time`, or `None` if the replies
+    /// that were due by then have passed the link. The first is not due before `late_time`, when the request's own answer is overdue.
+    pub(super) fn find_due_time(
+        &self,
+        expiry_time: Duration,
+        late_time: Duration,
+        limits: ControlLimits,
+    ) -> Option<Duration> {
+        let time = match self.answer_times.is_some() {
+            true => Some(expiry_time.saturating_sub(limits.round_trip))
+                .filter(|time| *time > self.last_stamp.time)?,
+            false => expiry_time.saturating_sub(limits.duration.max(limits.round_trip)).max(late_time),
+        };
+        Some(time.min(self.last_stamp.time.saturating_add(limits.interval)))
+    }
+}
