@@ -3,7 +3,6 @@
 use std::{
     io,
     ops::{Deref, DerefMut},
-    time::Duration,
 };
 
 use futures_util::future::BoxFuture;
@@ -11,16 +10,13 @@ use superblock_chain::Hash;
 use superblock_net::transport::{ByteCounter, ClientConnection};
 use superblock_wire::PublicKey;
 
-use super::{proxy::GreetingFlag, routes::Route};
+use super::routes::Route;
 use crate::Stream;
 
 pub(super) struct PeerConnection {
     noise: ClientConnection<Box<dyn Stream>>,
     /// The routes on which it depends, as they were at its connect.
     pub(super) routes: Vec<Route>,
-    pub(super) greeting: GreetingFlag,
-    /// The clock reading at its connect.
-    pub(super) opened_at: Duration,
 }
 
 impl PeerConnection {
@@ -30,10 +26,8 @@ impl PeerConnection {
         key: PublicKey,
         counter: ByteCounter,
         routes: Vec<Route>,
-        greeting: GreetingFlag,
-        opened_at: Duration,
     ) -> Self {
-        Self { noise: ClientConnection::new(stream, genesis_hash, key, counter), routes, greeting, opened_at }
+        Self { noise: ClientConnection::new(stream, genesis_hash, key, counter), routes }
     }
 }
 

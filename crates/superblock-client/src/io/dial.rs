@@ -8,11 +8,10 @@ use superblock_net::{
     dial::{connect_first, get_error_kind, resolve_host},
     websocket::connect_websocket,
 };
-use superblock_wire::{EntryAddress, Host, PeerAddress};
+use superblock_wire::{EntryAddress, PeerAddress};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_socks::{TargetAddr, tcp::Socks5Stream};
 
-use super::proxy::{GreetingFlag, ProxyStream};
+use super::socks::open_tunnel;
 use crate::{Environment, Stream, environment::create_generator};
 
 /// Bounds the bytes that a peer can put on the link before the client reads them. A whole proof fits.
@@ -31,15 +30,13 @@ pub(super) fn open_stream(
     environment: &Environment,
     peer: &PeerAddress,
     proxy_password: u128,
-    greeting: GreetingFlag,
 ) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
     if let Some(dialer) = &environment.dialer {
         return dialer(peer);
     }
     let (environment, peer) = (environment.clone(), peer.clone());
-    greeting.set_pending(environment.socks5_proxy.is_some());
     Box::pin(async move {
-        Ok(Box::new(connect_to_peer(&environment, &peer, proxy_password, greeting).await?) as Box<dyn Stream>)
+        Ok(Box::new(connect_to_peer(&environment, &peer, proxy_password).await?) as Box<dyn Stream>)
     })
 }
 
@@ -54,21 +51,18 @@ pub(super) fn add_websocket(
 
 /// Opens a TCP stream to `peer`. It ignores `environment.dialer`, so a dialer can wrap it.
 pub async fn dial_tcp(environment: &Environment, peer: &PeerAddress) -> io::Result<TcpStream> {
-    connect_to_peer(environment, peer, draw_proxy_password(), GreetingFlag::default()).await
+    connect_to_peer(environment, peer, draw_proxy_password()).await
 }
 
 async fn connect_to_peer(
     environment: &Environment,
     peer: &PeerAddress,
     proxy_password: u128,
-    greeting: GreetingFlag,
 ) -> io::Result<TcpStream> {
     match environment.socks5_proxy {
-        Some(proxy) => {
-            Box::pin(connect_through_proxy(proxy, peer, proxy_password, greeting)).await.map_err(|cause| {
-                io::Error::new(get_error_kind(&cause), format!("SOCKS5 proxy {proxy}: {cause}"))
-            })
-        }
+        Some(proxy) => Box::pin(connect_through_proxy(proxy, peer, proxy_password)).await.map_err(|cause| {
+            io::Error::new(get_error_kind(&cause), format!("SOCKS5 proxy {proxy}: {cause}"))
+        }),
         None => {
             let addresses = resolve_host(&environment.resolver, &peer.host, peer.port).await?;
             connect_first(&addresses, configure_socket).await
@@ -89,48 +83,18 @@ fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
     Ok(())
 }
 
-pub(super) async fn connect_to_proxy(proxy: SocketAddr) -> io::Result<TcpStream> {
-    // `HostUnreachable` is reserved for the proxy's reply about the peer.
-    connect_first(&[proxy], configure_socket).await.map_err(|cause| match cause.kind() {
-        io::ErrorKind::HostUnreachable | io::ErrorKind::TimedOut => {
-            io::Error::new(io::ErrorKind::NetworkUnreachable, cause)
-        }
-        _ => cause,
-    })
-}
-
-/// The user name is the peer's key. Tor gives each user name circuits of its own, so that one exit
-/// does not carry all peers. A proxy that needs no credentials does not ask for them.
 async fn connect_through_proxy(
     proxy: SocketAddr,
     peer: &PeerAddress,
     password: u128,
-    greeting: GreetingFlag,
 ) -> io::Result<TcpStream> {
-    use tokio_socks::Error::*;
-    let target = match &peer.host {
-        Host::Ip(ip_address) => TargetAddr::Ip((*ip_address, peer.port).into()),
-        Host::Name(name) => TargetAddr::Domain(name.into(), peer.port),
-    };
-    let stream = ProxyStream { stream: connect_to_proxy(proxy).await?, greeting };
-    let (user_name, password) = (peer.key.to_string(), format!("{password:032x}"));
-    match Socks5Stream::connect_with_password_and_socket(stream, target, &user_name, &password).await {
-        Ok(tunnel) => Ok(tunnel.into_inner().stream),
-        // Tor gives this reply for a failed lookup too.
-        Err(cause @ HostUnreachable) if matches!(peer.host, Host::Name(_)) => {
-            Err(io::Error::new(io::ErrorKind::NotFound, cause))
+    // `HostUnreachable` is reserved for the proxy's reply about the peer.
+    let mut stream = connect_first(&[proxy], configure_socket).await.map_err(|cause| match cause.kind() {
+        io::ErrorKind::HostUnreachable | io::ErrorKind::TimedOut => {
+            io::Error::new(io::ErrorKind::NetworkUnreachable, cause)
         }
-        Err(cause @ (ConnectionRefused | HostUnreachable)) => {
-            Err(io::Error::new(io::ErrorKind::HostUnreachable, cause))
-        }
-        // None of these replies shows that the proxy has contacted the peer.
-        Err(
-            cause @ (GeneralSocksServerFailure
-            | ConnectionNotAllowedByRuleset
-            | NetworkUnreachable
-            | CommandNotSupported
-            | AddressTypeNotSupported),
-        ) => Err(io::Error::new(io::ErrorKind::NetworkDown, cause)),
-        Err(cause) => Err(io::Error::other(cause)),
-    }
+        _ => cause,
+    })?;
+    open_tunnel(&mut stream, peer, password).await?;
+    Ok(stream)
 }

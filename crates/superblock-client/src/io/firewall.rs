@@ -9,7 +9,7 @@ use futures_util::FutureExt;
 use superblock_client_core::sync::Endpoint;
 use superblock_wire::Host;
 
-use super::{Session, dial::open_stream, proxy::GreetingFlag};
+use super::{Session, dial::open_stream};
 
 #[derive(Default)]
 pub(super) struct FirewallMonitor {
@@ -110,7 +110,7 @@ impl Session {
             && let Some(proxy_password) = self.proxy_password
         {
             let target = self.directory.get_target(other);
-            let probe = open_stream(&self.environment, target, proxy_password, GreetingFlag::default());
+            let probe = open_stream(&self.environment, target, proxy_password);
             return probe.now_or_never().is_some_and(|result| result.is_err_and(|error| is_denial(&error)));
         }
         false

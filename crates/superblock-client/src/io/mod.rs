@@ -9,9 +9,9 @@ mod dial;
 mod directory;
 mod firewall;
 mod portal_probe;
-mod proxy;
 mod read_pass;
 mod routes;
+mod socks;
 #[cfg(test)]
 mod tests;
 
@@ -47,7 +47,6 @@ use self::{
     diagnosis::{Contact, ContactLog},
     directory::{Directory, Dispatch, LookupResult},
     firewall::FirewallMonitor,
-    proxy::{GreetingFlag, ProxyMonitor},
     read_pass::ReadPass,
     routes::{DEFAULT_ROUTE_ADDRESSES, RouteMonitor},
 };
@@ -75,7 +74,6 @@ pub struct Session {
     connections: Vec<(ConnectionId, PeerConnection)>,
     routes: RouteMonitor,
     firewall: FirewallMonitor,
-    proxy: ProxyMonitor,
     events: VecDeque<Event>,
     read_pass: ReadPass,
     has_received_datagram: bool,
@@ -111,7 +109,6 @@ impl Session {
             datagram_endpoints: BTreeSet::new(),
             connections: Vec::new(),
             firewall: FirewallMonitor::default(),
-            proxy: ProxyMonitor::default(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
             has_received_datagram: false,
@@ -235,7 +232,6 @@ impl Session {
                 // A datagram that has left its socket can still bring a claim.
                 self.events.retain(|event| matches!(event, Event::Datagram(_)));
                 self.read_pass = ReadPass::default();
-                self.proxy = ProxyMonitor::default();
                 self.directory.cancel_lookups();
                 return outcome;
             }
@@ -268,7 +264,6 @@ impl Session {
 
     /// An action whose endpoint is being resolved is performed after that.
     pub(crate) fn perform_action(&mut self, action: Action) {
-        let now = self.environment.clock.get_elapsed_time();
         let action = match self.directory.dispatch_action(action, &self.routes.has_route) {
             Dispatch::Ready(action) => action,
             Dispatch::Deferred => return,
@@ -300,13 +295,12 @@ impl Session {
                     addresses.into_iter().filter_map(|address| self.routes.find_route(address)).collect();
                 let target = self.directory.get_target(connection.endpoint);
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
-                let greeting = GreetingFlag::default();
-                let stream = dial::open_stream(&self.environment, target, proxy_password, greeting.clone());
+                let stream = dial::open_stream(&self.environment, target, proxy_password);
                 let stream = dial::add_websocket(stream, self.directory.find_websocket(connection.endpoint));
                 let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
                 self.connections.push((
                     connection,
-                    PeerConnection::new(stream, genesis_hash, target.key, counter, routes, greeting, now),
+                    PeerConnection::new(stream, genesis_hash, target.key, counter, routes),
                 ));
             }
             Action::Send { connection, request } => {
@@ -369,14 +363,11 @@ impl Session {
     }
 
     fn fail_connection(&mut self, connection: ConnectionId, error: &TransportError, cause: String) {
-        let is_greeting_pending =
-            self.connections.iter().any(|(id, open)| *id == connection && open.greeting.is_pending());
         let failure = match error {
             TransportError::Io(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.events.push_back(Event::Other(Input::NoAddress(connection.endpoint)));
                 ConnectionFailure::Local
             }
-            _ if is_greeting_pending && self.has_answer() => ConnectionFailure::Local,
             TransportError::Io(error)
                 if self.firewall.record_connection_error(connection.endpoint, error)
                     || self.probe_connect_denial(connection.endpoint, error) =>

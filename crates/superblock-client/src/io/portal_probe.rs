@@ -37,13 +37,8 @@ impl Session {
                     continue;
                 }
                 let request_claim = async {
-                    let stream = dial::open_stream(
-                        &environment,
-                        address,
-                        dial::draw_proxy_password(),
-                        Default::default(),
-                    )
-                    .await?;
+                    let stream =
+                        dial::open_stream(&environment, address, dial::draw_proxy_password()).await?;
                     let request = encode(&Request::Claim);
                     transport::connect(
                         stream,

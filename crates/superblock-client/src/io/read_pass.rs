@@ -64,7 +64,6 @@ impl Session {
         context: &mut Context<'_>,
         get_read_limit: impl Fn(ConnectionId) -> usize,
     ) -> Option<Input<'static>> {
-        self.check_proxy(context);
         let interrupted_connections = self.check_routes();
         self.read_pass.failing_connections =
             mem::replace(&mut self.read_pass.interrupted_connections, interrupted_connections);

@@ -248,18 +248,6 @@ async fn a_name_or_an_ipv4_address_is_used_once_it_gains_its_route() {
     }
 }
 
-struct ManualClock(Duration);
-
-impl crate::Clock for ManualClock {
-    fn get_elapsed_time(&self) -> Duration {
-        self.0
-    }
-
-    fn get_unix_time(&self) -> u64 {
-        0
-    }
-}
-
 /// Returns a session that has had an answer and has a pending connect, and the listener of its proxy.
 async fn create_proxy_session() -> (Session, TcpListener) {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -267,7 +255,6 @@ async fn create_proxy_session() -> (Session, TcpListener) {
     let mut session =
         create_session(address, Environment { socks5_proxy: Some(address), ..Environment::default() });
     (session.environment.dialer, session.has_received_datagram) = (None, true);
-    session.environment.clock = Arc::new(ManualClock(Duration::ZERO));
     session.perform_action(Action::Connect { connection: CONNECTION });
     (session, proxy)
 }
@@ -337,21 +324,11 @@ async fn a_reply_of_the_proxy_is_a_local_failure_unless_it_shows_an_attempt() {
 }
 
 #[tokio::test]
-async fn a_request_is_unsent_while_the_proxy_has_not_answered_its_greeting() {
+async fn a_proxy_that_does_not_answer_its_greeting_is_a_local_failure() {
     let (mut session, _proxy) = create_proxy_session().await;
-    session.environment.clock = Arc::new(ManualClock(Duration::from_secs(4)));
-    assert_eq!(read_inputs(&mut session).await, [Input::UnsentRequest(CONNECTION)]);
-}
-
-#[tokio::test]
-async fn a_request_is_unsent_if_the_proxy_hangs_after_the_connect_request() {
-    let (mut session, proxy) = create_proxy_session().await;
-    let _stream = tokio::select! {
-        stream = accept_connect_request(&proxy) => stream,
-        _ = wait_for_input(&mut session, |_| false) => panic!("the proxy received no CONNECT"),
-    };
-    session.environment.clock = Environment::default().clock;
-    assert!(wait_for_input(&mut session, |input| *input == Input::UnsentRequest(CONNECTION)).await.is_some());
+    assert_eq!(read_inputs(&mut session).await, []);
+    let input = wait_for_input(&mut session, |input| matches!(input, Input::Disconnect { .. })).await;
+    assert!(matches!(input, Some(Input::Disconnect { failure: ConnectionFailure::Local, .. })), "{input:?}");
 }
 
 /// Returns the result of its function for each datagram.

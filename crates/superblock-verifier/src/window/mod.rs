@@ -421,8 +421,7 @@ impl Timeouts {
         }
     }
 
-    /// Records that the client's device or proxy has held back the attempt at `id` until now. Its timer starts again.
-    pub fn record_unsent_request(&mut self, id: RequestId) {
+    fn record_unsent_request(&mut self, id: RequestId) {
         self.update_timer(id, |timer, _| timer.discard_attempt());
     }
 

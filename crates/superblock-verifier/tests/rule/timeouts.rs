@@ -338,14 +338,6 @@ fn an_unsent_datagram_delays_no_request_to_which_udp_does_not_apply() {
 }
 
 #[test]
-fn an_unsent_request_restarts_its_timer() {
-    let mut timeouts = create_timeouts(&[10]);
-    let id = run_request(&mut timeouts, &[FullAttempt, Wait(3000)]);
-    timeouts.record_unsent_request(id);
-    assert_eq!(timeouts.find_next_expiry(), Some(to_duration(6400)));
-}
-
-#[test]
 fn a_refused_connect_has_an_estimated_expiry_before_it_has_a_certain_one() {
     let mut timeouts = create_timeouts(&[10]);
     let id = run_request(&mut timeouts, &[FullAttempt, Failure(Unreachable, 0)]);

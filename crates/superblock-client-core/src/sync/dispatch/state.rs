@@ -299,7 +299,6 @@ impl SyncState {
             Input::Datagram(_)
             | Input::Bytes { .. }
             | Input::Connected(_)
-            | Input::UnsentRequest(_)
             | Input::ReadPass { .. } => {
                 return summarize(self) != summary;
             }
