@@ -6,7 +6,7 @@ use superblock_client_core::sync::{CLOCK_POLL_INTERVAL, ConnectionFailure};
 use superblock_net::transport::{ByteCounter, TransportError};
 use tokio::{sync::watch, time::sleep};
 
-use super::{Session, classify_error};
+use super::{Session, failures::classify_error};
 use crate::NetworkFailure;
 
 /// A shorter silence can be a slow link.

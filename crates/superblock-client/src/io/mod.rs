@@ -3,28 +3,21 @@
 //! A [`Session`] spawns no task and touches no file, so thousands can run concurrently. Dropping it
 //! closes its sockets.
 
-mod connection;
 mod diagnosis;
 mod dial;
 mod directory;
-mod firewall;
+mod failures;
 mod portal_probe;
 mod read_pass;
-mod routes;
 mod socks;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    io,
-    net::SocketAddr,
-    pin::pin,
-    time::Duration,
-};
+use std::{collections::VecDeque, io, pin::pin, time::Duration};
 
 pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
+pub use failures::is_unreachable;
 use futures_util::FutureExt;
 use superblock_chain::Consensus;
 use superblock_client_core::{
@@ -35,23 +28,18 @@ use superblock_client_core::{
     },
     wallet::Flag,
 };
-use superblock_net::{
-    dial::is_resource_exhaustion,
-    transport::{ByteCounter, TransportError},
-};
+use superblock_net::transport::{ByteCounter, ClientConnection, TransportError};
 use superblock_wire::{Host, PeerAddress, Roles};
 use tokio::sync::watch;
 
 use self::{
-    connection::PeerConnection,
     diagnosis::{Contact, ContactLog},
     directory::{Directory, Dispatch, LookupResult},
-    firewall::FirewallMonitor,
+    failures::{AcceptedTargets, classify_error},
     read_pass::ReadPass,
-    routes::{DEFAULT_ROUTE_ADDRESSES, RouteMonitor},
 };
 pub use crate::datagram_socket::{DatagramSocket, UdpSockets};
-use crate::{Environment, environment::draw_seed};
+use crate::{Environment, Stream, environment::draw_seed};
 
 /// An [`Input`] that owns its bytes.
 enum Event {
@@ -69,11 +57,8 @@ pub struct Session {
     role_indexes: [std::ops::Range<usize>; 3],
     /// Created by the first datagram.
     datagram_socket: Option<Box<dyn DatagramSocket>>,
-    /// The machines to which datagrams have been sent.
-    datagram_endpoints: BTreeSet<Endpoint>,
-    connections: Vec<(ConnectionId, PeerConnection)>,
-    routes: RouteMonitor,
-    firewall: FirewallMonitor,
+    connections: Vec<(ConnectionId, ClientConnection<Box<dyn Stream>>)>,
+    accepted: AcceptedTargets,
     events: VecDeque<Event>,
     read_pass: ReadPass,
     has_received_datagram: bool,
@@ -98,17 +83,16 @@ impl Session {
     pub fn new(consensus: &Consensus, peers: &[PeerAddress], environment: Environment) -> Self {
         Self {
             consensus: consensus.clone(),
-            directory: Directory::new(peers, environment.is_direct().then(|| environment.resolver.clone())),
+            directory: Directory::new(
+                peers,
+                environment.is_direct().then(|| environment.resolver.clone()),
+                environment.route_lookup.clone(),
+            ),
             role_indexes: Default::default(),
-            routes: environment
-                .route_lookup
-                .clone()
-                .map_or_else(RouteMonitor::default, RouteMonitor::with_lookup),
             environment,
             datagram_socket: None,
-            datagram_endpoints: BTreeSet::new(),
             connections: Vec::new(),
-            firewall: FirewallMonitor::default(),
+            accepted: AcceptedTargets::default(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
             has_received_datagram: false,
@@ -264,7 +248,7 @@ impl Session {
 
     /// An action whose endpoint is being resolved is performed after that.
     pub(crate) fn perform_action(&mut self, action: Action) {
-        let action = match self.directory.dispatch_action(action, &self.routes.has_route) {
+        let action = match self.directory.dispatch_action(action) {
             Dispatch::Ready(action) => action,
             Dispatch::Deferred => return,
             Dispatch::NoAddress(action, cause) => return self.drop_action(action, cause),
@@ -273,35 +257,28 @@ impl Session {
             Action::SendDatagram { endpoint, datagram } => {
                 self.datagram_socket =
                     self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
-                self.datagram_endpoints.insert(endpoint);
-                self.record_routes(endpoint);
                 let target = self.directory.get_target(endpoint);
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
                     Some(Ok(())) => {
                         self.datagram_byte_count += datagram.len() as u64;
-                        if self.firewall.record_datagram(endpoint) {
-                            self.interrupt_connects(endpoint);
-                        }
+                        self.accepted.datagram_endpoints.insert(endpoint);
                     }
-                    Some(Err(error)) => self.fail_datagram(endpoint, &error),
-                    None => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
+                    Some(Err(error)) if self.accepted.is_datagram_error_local(endpoint, &error) => {
+                        self.events.push_back(Event::Other(Input::UnsentDatagram(endpoint)))
+                    }
+                    _ => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
                 }
             }
             Action::Connect { connection } => {
                 self.contact_log
                     .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Pending));
-                let addresses = self.record_routes(connection.endpoint);
-                let routes =
-                    addresses.into_iter().filter_map(|address| self.routes.find_route(address)).collect();
                 let target = self.directory.get_target(connection.endpoint);
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
                 let stream = dial::open_stream(&self.environment, target, proxy_password);
                 let stream = dial::add_websocket(stream, self.directory.find_websocket(connection.endpoint));
                 let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
-                self.connections.push((
-                    connection,
-                    PeerConnection::new(stream, genesis_hash, target.key, counter, routes),
-                ));
+                self.connections
+                    .push((connection, ClientConnection::new(stream, genesis_hash, target.key, counter)));
             }
             Action::Send { connection, request } => {
                 if let Some((_, open)) = self.connections.iter_mut().find(|(id, _)| *id == connection) {
@@ -312,54 +289,19 @@ impl Session {
         }
     }
 
-    /// Records and returns the addresses without whose routes `endpoint` would be unreachable.
-    fn record_routes(&mut self, endpoint: Endpoint) -> Vec<SocketAddr> {
-        let target = self.directory.get_target(endpoint).to_socket_address();
-        let default_routes = DEFAULT_ROUTE_ADDRESSES.into_iter().filter(|_| self.has_proxy());
-        let addresses = Vec::from_iter(default_routes.chain(self.environment.socks5_proxy).chain(target));
-        addresses.iter().for_each(|address| self.routes.record_address(*address));
-        addresses
-    }
-
-    fn is_interrupted(&self, endpoint: Endpoint) -> bool {
-        self.routes.is_interrupted(self.directory.find_resolved_address(endpoint))
-    }
-
     fn has_answer(&self) -> bool {
         self.has_received_datagram || self.contact_log.borrow().has_answer
     }
 
-    /// If a check is due, adds the machines that have gained a route, and returns the interrupted connections.
-    fn check_routes(&mut self) -> Vec<ConnectionId> {
-        let now = self.environment.clock.get_elapsed_time();
-        if !self.routes.start_check(now) {
-            return Vec::new();
-        }
-        for peer in self.directory.add_routed_addresses(&self.routes.has_route) {
-            let count = self.directory.count_replicas(peer);
-            self.events.push_back(Event::Other(Input::ReplicaCount { peer, count }));
-        }
-        let interrupted = self.connections.iter().filter(|(id, connection)| {
-            self.is_interrupted(id.endpoint)
-                || connection.routes.iter().any(|route| self.routes.has_source_changed(*route))
-        });
-        interrupted.map(|(id, _)| *id).collect()
-    }
-
-    /// A lost route or proxy must not silence a peer. If the sync has had neither, it may refuse early: its verifier
-    /// discards the timeouts before the first answer.
-    fn classify_failure(&self, endpoint: Endpoint, error: &TransportError) -> ConnectionFailure {
-        let failure = classify_error(error);
-        let TransportError::Io(error) = error else { return failure };
+    /// Records `error`, and returns whether it is a failure of the device or of its proxy. A sync that has never had a proxy may
+    /// refuse early: its verifier discards the timeouts before the first answer.
+    fn record_connection_error(&mut self, endpoint: Endpoint, error: &io::Error) -> bool {
         let is_proxy_lost = self.has_answer()
             && self.has_proxy()
             && is_unreachable(error)
             && error.kind() != io::ErrorKind::HostUnreachable;
-        if is_proxy_lost || error.kind() == io::ErrorKind::NetworkDown || self.is_interrupted(endpoint) {
-            ConnectionFailure::Local
-        } else {
-            failure
-        }
+        self.accepted.record_connection_error(endpoint, error, self.directory.lacks_route(endpoint))
+            || is_proxy_lost
     }
 
     fn fail_connection(&mut self, connection: ConnectionId, error: &TransportError, cause: String) {
@@ -368,28 +310,13 @@ impl Session {
                 self.events.push_back(Event::Other(Input::NoAddress(connection.endpoint)));
                 ConnectionFailure::Local
             }
-            TransportError::Io(error)
-                if self.firewall.record_connection_error(connection.endpoint, error)
-                    || self.probe_connect_denial(connection.endpoint, error) =>
-            {
+            TransportError::Io(error) if self.record_connection_error(connection.endpoint, error) => {
                 ConnectionFailure::Local
             }
-            _ => self.classify_failure(connection.endpoint, error),
+            _ => classify_error(error),
         };
         self.connections.retain(|(id, _)| *id != connection);
         self.events.push_back(Event::Other(Input::Disconnect { connection, failure, cause }));
-    }
-
-    fn fail_datagram(&mut self, endpoint: Endpoint, error: &io::Error) {
-        let is_blocked = self.firewall.record_datagram_error(endpoint, error)
-            || self.probe_datagram_denial(endpoint, error)
-            || error.kind() == io::ErrorKind::WouldBlock;
-        self.events.push_back(Event::Other(
-            match is_blocked || is_resource_exhaustion(error) || self.is_interrupted(endpoint) {
-                true => Input::UnsentDatagram(endpoint),
-                false => Input::DatagramError(endpoint),
-            },
-        ));
     }
 
     /// Reports that `action` was not performed, because its machine has no address.
@@ -417,23 +344,4 @@ impl Session {
         }
         actions.into_iter().for_each(|action| self.perform_action(action));
     }
-}
-
-fn classify_error(error: &TransportError) -> ConnectionFailure {
-    match error {
-        TransportError::Io(error) if is_resource_exhaustion(error) => ConnectionFailure::Local,
-        TransportError::Io(error) if is_unreachable(error) => ConnectionFailure::Unreachable,
-        TransportError::MessageTooLong { .. } | TransportError::Authentication => ConnectionFailure::Corrupt,
-        TransportError::HandshakeRefused => ConnectionFailure::WrongKey,
-        _ => ConnectionFailure::Reset,
-    }
-}
-
-/// Returns whether a connect failed with `error` because nothing listens or there is no route.
-pub fn is_unreachable(error: &io::Error) -> bool {
-    use io::ErrorKind::*;
-    matches!(
-        error.kind(),
-        ConnectionRefused | HostUnreachable | NetworkUnreachable | AddrNotAvailable | NotFound
-    )
 }

@@ -3,13 +3,13 @@
 use std::{
     collections::VecDeque,
     future::poll_fn,
-    io, mem,
+    mem,
     pin::pin,
     task::{Context, Poll},
     time::Duration,
 };
 
-use superblock_client_core::sync::{ConnectionId, Endpoint, Input};
+use superblock_client_core::sync::{ConnectionId, Input};
 use tokio::task::{coop::unconstrained, yield_now};
 
 use super::{Event, Session};
@@ -22,11 +22,6 @@ const DATAGRAM_LIMIT: usize = 4096;
 pub(super) struct ReadPass {
     remaining_datagram_count: usize,
     connections: VecDeque<ConnectionId>,
-    /// The connections that have lost their route. The next pass reads what they have received, and then fails them.
-    /// This one cannot: after a suspension, the runtime may not have seen yet that a socket is readable.
-    interrupted_connections: Vec<ConnectionId>,
-    /// The `interrupted_connections` of the previous pass.
-    failing_connections: Vec<ConnectionId>,
     /// The value of the last [`Input::ReadPass`].
     has_backlog: bool,
     /// Whether a due timeout precedes the next pass.
@@ -64,13 +59,14 @@ impl Session {
         context: &mut Context<'_>,
         get_read_limit: impl Fn(ConnectionId) -> usize,
     ) -> Option<Input<'static>> {
-        let interrupted_connections = self.check_routes();
-        self.read_pass.failing_connections =
-            mem::replace(&mut self.read_pass.interrupted_connections, interrupted_connections);
+        for peer in self.directory.add_routed_addresses() {
+            let count = self.directory.count_replicas(peer);
+            self.events.push_back(Event::Other(Input::ReplicaCount { peer, count }));
+        }
         self.read_pass.remaining_datagram_count = DATAGRAM_LIMIT;
         self.read_pass.connections = self.connections.iter().map(|(id, _)| *id).collect();
         let event = self.continue_pass(context, get_read_limit);
-        let has_backlog = event.is_some() || !self.read_pass.interrupted_connections.is_empty();
+        let has_backlog = event.is_some();
         if let Some(event) = event {
             self.events.push_front(event);
         }
@@ -143,21 +139,12 @@ impl Session {
 
     /// The reply of any machine may have been dropped. One that has a connection can answer there, so its flood gains it no time.
     fn report_overflow(&mut self) {
-        let mut endpoints = self.datagram_endpoints.clone();
+        let mut endpoints = self.accepted.datagram_endpoints.clone();
         for (id, _) in self.connections.iter().filter(|(_, connection)| !connection.is_dialing()) {
             endpoints.remove(&id.endpoint);
         }
         self.events
             .extend(endpoints.into_iter().map(|endpoint| Event::Other(Input::UnsentDatagram(endpoint))));
-    }
-
-    /// Makes the next pass fail the pending connects to `endpoint`. After a denial, their next SYN can be later than a window.
-    pub(super) fn interrupt_connects(&mut self, endpoint: Endpoint) {
-        let connects = self
-            .connections
-            .iter()
-            .filter(|(id, connection)| id.endpoint == endpoint && connection.is_dialing());
-        self.read_pass.interrupted_connections.extend(connects.map(|(id, _)| *id));
     }
 
     fn report_bytes(&mut self, connection: Option<ConnectionId>) {
@@ -176,7 +163,7 @@ impl Session {
         self.report_bytes(Some(id));
         match poll {
             Poll::Ready(Ok(None)) => {
-                self.firewall.record_connect(id.endpoint);
+                self.accepted.connect_endpoints.insert(id.endpoint);
                 self.events.push_back(Event::Other(Input::Connected(id)));
             }
             Poll::Ready(Ok(Some(message))) => {
@@ -186,10 +173,6 @@ impl Session {
             Poll::Ready(Err(error)) => {
                 self.contact_log.send_modify(|log| log.record_error(id.endpoint.peer, &error));
                 self.fail_connection(id, &error, error.to_string());
-            }
-            Poll::Pending if self.read_pass.failing_connections.contains(&id) => {
-                let error = io::Error::from(io::ErrorKind::NetworkDown).into();
-                self.fail_connection(id, &error, "the device has lost its route or its address".to_owned());
             }
             Poll::Pending => return false,
         }

@@ -13,7 +13,7 @@ use std::{
 use superblock_chain::Parameters;
 use superblock_wire::PublicKey;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, duplex},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, UdpSocket},
 };
 
@@ -21,18 +21,6 @@ use super::*;
 
 const ENDPOINT: Endpoint = Endpoint { peer: 0, replica: 0 };
 const CONNECTION: ConnectionId = ConnectionId { endpoint: ENDPOINT, serial: 1 };
-
-struct UnroutedSocket;
-
-impl DatagramSocket for UnroutedSocket {
-    fn send_datagram(&mut self, _: &PeerAddress, _: &[u8]) -> io::Result<()> {
-        Err(io::ErrorKind::NetworkUnreachable.into())
-    }
-
-    fn poll_datagram(&mut self, _: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
-        Poll::Pending
-    }
-}
 
 /// Returns a session with the peer at `address`, whose connects never complete.
 fn create_session(address: SocketAddr, environment: Environment) -> Session {
@@ -54,45 +42,39 @@ async fn read_inputs(session: &mut Session) -> Vec<Input<'static>> {
 }
 
 #[tokio::test]
-async fn a_lost_route_is_a_local_failure_of_a_pending_connect_and_of_a_datagram() {
+async fn a_missing_route_is_a_local_failure_only_after_an_accepted_datagram() {
     for had_route in [true, false] {
-        let is_online = Arc::new(AtomicBool::new(had_route));
-        let shared = is_online.clone();
-        let environment = Environment {
-            datagram_socket: Some(Arc::new(|| Box::new(UnroutedSocket))),
-            route_lookup: Some(Arc::new(move |_| shared.load(Relaxed).then_some([10, 0, 0, 1].into()))),
-            ..Environment::default()
+        let (offline_flag, is_offline) = create_flag();
+        let is_offline = Arc::new(is_offline);
+        let has_route = move || !is_offline();
+        let (socket_route, lookup_route) = (has_route.clone(), has_route);
+        let routes = create_routes(move |_| lookup_route());
+        let mut session =
+            create_resolved_session("[2001:db8::7]", Arc::new(|_| Ok(Vec::new())), routes).await;
+        let send_datagram = move |_: &PeerAddress| {
+            if socket_route() { Ok(()) } else { Err(io::ErrorKind::NetworkUnreachable.into()) }
         };
-        let mut session = create_session(([192, 0, 2, 7], 1).into(), environment);
+        session.datagram_socket = Some(Box::new(MockSocket(send_datagram)));
+        session.environment.dialer =
+            Some(Arc::new(|_| Box::pin(async { Err(io::ErrorKind::NetworkUnreachable.into()) })));
+        for is_offline in [!had_route, true] {
+            read_inputs(&mut session).await;
+            offline_flag.store(is_offline, Relaxed);
+            session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
+        }
         session.perform_action(Action::Connect { connection: CONNECTION });
-        assert_eq!(read_inputs(&mut session).await, []);
-        is_online.store(false, Relaxed);
-        session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
         match &read_inputs(&mut session).await[..] {
             [
                 Input::UnsentDatagram(ENDPOINT),
                 Input::Disconnect { failure: ConnectionFailure::Local, .. },
             ] if had_route => {}
-            [Input::DatagramError(ENDPOINT)] if !had_route => {}
+            [
+                Input::DatagramError(ENDPOINT),
+                Input::Disconnect { failure: ConnectionFailure::Unreachable, .. },
+            ] if !had_route => {}
             inputs => panic!("had_route {had_route}: {inputs:?}"),
         }
     }
-}
-
-#[test]
-fn a_remaining_route_does_not_hide_a_lost_one() {
-    let [loopback, local, remote, unroutable]: [SocketAddr; 4] =
-        ["127.0.0.1:1", "192.0.2.1:1", "198.51.100.1:1", "[2001:db8::1]:1"].map(|text| text.parse().unwrap());
-    let is_online = Arc::new(AtomicBool::new(true));
-    let shared = is_online.clone();
-    let mut routes = RouteMonitor::new(move |address| {
-        address != unroutable && (address != remote || shared.load(Relaxed))
-    });
-    [loopback, local, remote, unroutable].into_iter().for_each(|address| routes.record_address(address));
-    let list_results = || [local, remote, unroutable].map(|address| routes.is_interrupted(Some(address)));
-    assert_eq!(list_results(), [false; 3]);
-    is_online.store(false, Relaxed);
-    assert_eq!(list_results(), [false, true, true]);
 }
 
 #[tokio::test]
@@ -115,57 +97,21 @@ fn create_flag() -> (Arc<AtomicBool>, impl Fn() -> bool + Send + Sync) {
     (flag.clone(), move || flag.load(Relaxed))
 }
 
-#[tokio::test]
-async fn a_connection_is_read_before_its_lost_route_fails_it() {
-    let (mut session, (offline_flag, is_offline)) =
-        (create_session(([192, 0, 2, 7], 1).into(), Environment::default()), create_flag());
-    let (client_stream, mut peer_stream) = duplex(4096);
-    let client_stream = std::sync::Mutex::new(Some(client_stream));
-    session.environment.dialer = Some(Arc::new(move |_| {
-        let stream: Box<dyn crate::Stream> = Box::new(client_stream.lock().unwrap().take().unwrap());
-        Box::pin(async { Ok(stream) })
-    }));
-    session.routes = RouteMonitor::new(move |_| !is_offline());
-    session.perform_action(Action::Connect { connection: CONNECTION });
-    session.perform_action(Action::Send { connection: CONNECTION, request: vec![0] });
-    assert_eq!(read_inputs(&mut session).await, [Input::Connected(CONNECTION)]);
-    peer_stream.write_all(&[0]).await.unwrap();
-    offline_flag.store(true, Relaxed);
-    // This makes the check due.
-    std::thread::sleep(Duration::from_millis(110));
-    let inputs = read_inputs(&mut session).await;
-    let is_expected = matches!(
-        inputs[..],
-        [Input::Bytes { byte_count: 1, .. }, Input::Disconnect { failure: ConnectionFailure::Local, .. }]
-    );
-    assert!(is_expected, "{inputs:?}");
-}
-
-#[tokio::test]
-async fn a_changed_source_address_is_a_local_failure_of_a_pending_connect() {
-    let (mut session, (handover_flag, has_handover)) =
-        (create_session(([192, 0, 2, 7], 1).into(), Environment::default()), create_flag());
-    session.routes = RouteMonitor::new(|_| true);
-    session.routes.find_source_address = Box::new(move |_| Some([10, 0, 0, u8::from(has_handover())].into()));
-    session.perform_action(Action::Connect { connection: CONNECTION });
-    assert_eq!(read_inputs(&mut session).await, []);
-    handover_flag.store(true, Relaxed);
-    let inputs = read_inputs(&mut session).await;
-    assert!(
-        matches!(inputs[..], [Input::Disconnect { failure: ConnectionFailure::Local, .. }]),
-        "{inputs:?}"
-    );
-    session.perform_action(Action::Connect { connection: ConnectionId { serial: 2, ..CONNECTION } });
-    assert_eq!(read_inputs(&mut session).await, []);
+fn create_routes(has_route: impl Fn(SocketAddr) -> bool + Send + Sync + 'static) -> crate::RouteLookup {
+    Arc::new(move |address| has_route(address).then_some([10, 0, 0, 1].into()))
 }
 
 /// Returns a session that has looked up `host` with `resolver`, and sends no packet.
-async fn create_resolved_session(host: &str, resolver: crate::Resolver, routes: RouteMonitor) -> Session {
+async fn create_resolved_session(
+    host: &str,
+    resolver: crate::Resolver,
+    routes: crate::RouteLookup,
+) -> Session {
     let address = ([192, 0, 2, 7], 1).into();
     let mut session =
         create_session(address, Environment { datagram_socket: None, ..Environment::default() });
     let peer = PeerAddress { host: host.parse().unwrap(), ..session.get_address(ENDPOINT).clone() };
-    (session.directory, session.routes) = (Directory::new(&[peer], Some(resolver)), routes);
+    session.directory = Directory::new(&[peer], Some(resolver), Some(routes));
     session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
     while session.directory.has_pending_lookup() {
         read_inputs(&mut session).await;
@@ -177,12 +123,11 @@ async fn create_resolved_session(host: &str, resolver: crate::Resolver, routes: 
 async fn an_address_that_gains_its_route_after_the_lookup_becomes_a_machine() {
     let addresses: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
     let (ipv4_flag, has_ipv4) = create_flag();
-    let routes = RouteMonitor::new(move |address| address.is_ipv6() || has_ipv4());
+    let routes = create_routes(move |address| address.is_ipv6() || has_ipv4());
     let mut session =
         create_resolved_session("dual.test", Arc::new(move |_| Ok(addresses.into())), routes).await;
     assert_eq!(session.directory.count_replicas(0), 1);
     ipv4_flag.store(true, Relaxed);
-    std::thread::sleep(Duration::from_millis(110));
     assert_eq!(read_inputs(&mut session).await, [Input::ReplicaCount { peer: 0, count: 2 }]);
     assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }).host, Host::Ip(addresses[0]));
 }
@@ -208,7 +153,7 @@ async fn a_host_without_a_routed_address_has_none_until_a_later_lookup_gives_one
         let resolver = Arc::new(move |_: &str| {
             Ok(vec![if has_recovered() { second_answer } else { first_answer }.parse().unwrap()])
         });
-        let routes = RouteMonitor::new(|address| address.is_ipv6());
+        let routes = create_routes(|address| address.is_ipv6());
         let mut session = create_resolved_session(host, resolver, routes).await;
         session.perform_action(Action::Connect { connection: CONNECTION });
         let inputs = read_inputs(&mut session).await;
@@ -226,11 +171,10 @@ async fn a_host_without_a_routed_address_has_none_until_a_later_lookup_gives_one
 #[tokio::test]
 async fn a_listed_ipv6_address_becomes_a_new_machine_when_it_gains_its_route() {
     let (route_flag, has_route) = create_flag();
-    let routes = RouteMonitor::new(move |_| has_route());
+    let routes = create_routes(move |_| has_route());
     let mut session = create_resolved_session("[2001:db8::7]", Arc::new(|_| Ok(Vec::new())), routes).await;
     read_inputs(&mut session).await;
     route_flag.store(true, Relaxed);
-    std::thread::sleep(Duration::from_millis(110));
     assert_eq!(read_inputs(&mut session).await, [Input::ReplicaCount { peer: 0, count: 2 }]);
     assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }), session.get_address(ENDPOINT));
 }
@@ -240,7 +184,7 @@ async fn a_name_or_an_ipv4_address_is_used_once_it_gains_its_route() {
     let address: IpAddr = [192, 0, 2, 7].into();
     for host in ["single.test", "192.0.2.7"] {
         let (route_flag, has_route) = create_flag();
-        let routes = RouteMonitor::new(move |_| has_route());
+        let routes = create_routes(move |_| has_route());
         let mut session = create_resolved_session(host, Arc::new(move |_| Ok(vec![address])), routes).await;
         assert_eq!(session.directory.find_resolved_address(ENDPOINT), None, "{host}");
         route_flag.store(true, Relaxed);
@@ -351,44 +295,4 @@ async fn a_full_send_buffer_is_a_local_failure() {
         Some(Box::new(MockSocket(|_: &PeerAddress| Err(io::ErrorKind::WouldBlock.into()))));
     session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
     assert_eq!(read_inputs(&mut session).await, [Input::UnsentDatagram(ENDPOINT)]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_denied_first_packet_is_a_local_failure_only_if_a_permitted_machine_is_denied_too() {
-    for (uses_datagrams, denies_all) in [(true, true), (true, false), (false, true), (false, false)] {
-        let peers = ["127.0.0.1:1", "192.168.0.1:2", "192.0.2.1:3", "192.0.2.2:4"].map(|text| {
-            let address: SocketAddr = text.parse().unwrap();
-            PeerAddress::new(PublicKey([address.port() as u8; 32]), address)
-        });
-        let firewall_flag = Arc::new(AtomicBool::new(false));
-        let shared_flag = firewall_flag.clone();
-        // The firewall always permits the loopback address and the private one.
-        let check_permission =
-            move |peer: &PeerAddress| match peer.port == 4 || (peer.port == 3 && shared_flag.load(Relaxed)) {
-                true => Err(io::Error::from(io::ErrorKind::PermissionDenied)),
-                false => Ok(()),
-            };
-        let socket: Box<dyn DatagramSocket> = Box::new(MockSocket(check_permission.clone()));
-        let dialer: crate::Dialer = Arc::new(move |peer| {
-            let result = check_permission(peer).map(|()| Box::new(duplex(1).0) as _);
-            Box::pin(async { result })
-        });
-        let environment = Environment { dialer: Some(dialer), ..Environment::default() };
-        let mut session = Session::new(&Consensus::new(Parameters::default()).unwrap(), &peers, environment);
-        (session.datagram_socket, session.routes) = (Some(socket), RouteMonitor::new(|_| true));
-        let mut inputs = Vec::new();
-        for endpoint in (0..4).map(|peer| Endpoint { peer, replica: 0 }) {
-            firewall_flag.store(denies_all && endpoint.peer == 3, Relaxed);
-            session.perform_action(match uses_datagrams {
-                true => Action::SendDatagram { endpoint, datagram: vec![0] },
-                false => Action::Connect { connection: ConnectionId { endpoint, ..CONNECTION } },
-            });
-            inputs = read_inputs(&mut session).await;
-        }
-        let is_local = matches!(
-            inputs[..],
-            [Input::UnsentDatagram(_) | Input::Disconnect { failure: ConnectionFailure::Local, .. }]
-        );
-        assert_eq!(is_local, denies_all, "uses_datagrams {uses_datagrams}: {inputs:?}");
-    }
 }
