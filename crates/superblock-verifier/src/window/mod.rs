@@ -25,7 +25,7 @@ const PROMPT_ANSWER_DURATION: Duration = Duration::from_millis(200);
 /// The time after a failed connection that still counts, and within which the caller should retry.
 const RESET_RETRY_DELAY: Duration = Duration::from_millis(100);
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(250);
-const WRONG_KEY_RETRY_DELAY: Duration = Duration::from_millis(500);
+const WRONG_KEY_RETRY_DELAY: Duration = Duration::from_millis(600);
 /// Added to that time for each byte that a machine's failed connections have wasted beyond an allowance,
 /// which bounds a flood of unfinished frames.
 const WASTED_BYTE_RETRY_DELAY: Duration = Duration::from_micros(200);
