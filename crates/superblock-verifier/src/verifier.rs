@@ -329,7 +329,8 @@ impl Verifier {
         id
     }
 
-    /// By default, keeps the window of a machine that completes connects open until `deadline` after the first answer.
+    /// By default, keeps the window of a machine that replies or completes connects open for `deadline` after the first
+    /// answer, and after the start of its full attempt.
     pub fn set_overload_deadline(&mut self, deadline: Duration) {
         self.overload_deadline = deadline;
     }

@@ -105,7 +105,7 @@ struct Timer {
     /// While its machine [may be overloaded](MachineRecord::may_be_overloaded), it does not expire within this time of the
     /// [restart](Timeouts::restart_timers) of the timers.
     overload_deadline: Duration,
-    /// The time of its own last [restart](Timeouts::restart_request), from which `overload_deadline` counts if that is later.
+    /// The start of its full attempt, from which `overload_deadline` counts if that is later.
     restarted_at: Duration,
     /// Added to both parts of `limit`.
     extension: Duration,
@@ -135,14 +135,16 @@ struct MachineRecord {
     lookup_end: Duration,
     /// The run time of its latest completed connect.
     connected_at: Option<Duration>,
+    /// Whether it has answered anything since it last refused a connect.
+    has_replied: bool,
     /// Whether a connection has failed in a way that no overload explains.
     has_rejected_connection: bool,
 }
 
 impl MachineRecord {
-    /// Returns whether its kernel has completed a connect, and nothing shows that no node is behind it.
+    /// Returns whether it has completed a connect or replied, and nothing shows that no node is behind it.
     fn may_be_overloaded(&self) -> bool {
-        self.connected_at.is_some() && !self.has_rejected_connection
+        (self.connected_at.is_some() || self.has_replied) && !self.has_rejected_connection
     }
 }
 
@@ -287,6 +289,7 @@ impl Timeouts {
             return Vec::new();
         }
         self.has_answers[carrier as usize] = true;
+        self.machines.entry(endpoint).or_default().has_replied = true;
         let (now, mut outage_ids) = (self.clock.now(), Vec::new());
         let timers =
             self.timers.iter().filter(|(_, timer)| !timer.has_expired && timer.control_carrier.is_some());
@@ -365,7 +368,10 @@ impl Timeouts {
         }
         if is_counting(timer) {
             let start = SendStamp { sequence_number: self.transmission_count, time: timer.updated_at };
-            timer.controls.get_or_insert(ControlSeries::new(start));
+            timer.controls.get_or_insert_with(|| {
+                timer.restarted_at = now;
+                ControlSeries::new(start)
+            });
         }
     }
 
@@ -427,10 +433,7 @@ impl Timeouts {
 
     /// Gives `id` all the time of a request that is first sent now.
     pub fn restart_request(&mut self, id: RequestId) {
-        let now = self.clock.now();
-        self.timers.entry(id).and_modify(|timer| {
-            (timer.first_sent_at, timer.restarted_duration, timer.restarted_at) = (None, None, now)
-        });
+        self.timers.entry(id).and_modify(|timer| (timer.first_sent_at, timer.restarted_duration) = (None, None));
         self.record_unsent_request(id);
     }
 
@@ -497,6 +500,7 @@ impl Timeouts {
                 }
                 _ => machine.connected_at.is_some(),
             };
+            machine.has_replied &= failure != ConnectionFailure::Unreachable;
             machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
             let excess_count = machine.wasted_byte_count.saturating_sub(WASTED_BYTE_ALLOWANCE);
             let delay = match failure {

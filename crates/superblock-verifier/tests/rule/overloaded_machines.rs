@@ -1,6 +1,6 @@
 //! The longer window of a silent machine that completes connects. All times are in milliseconds.
 
-use superblock_verifier::{ClaimKind, ConnectionFailure, Policy, RequestId};
+use superblock_verifier::{Carrier, ClaimKind, ConnectionFailure, Policy, RequestId};
 
 use crate::{chains::*, harness::*};
 
@@ -69,4 +69,29 @@ fn a_failure_before_the_first_connect_does_not_prevent_the_extension() {
         timeouts.record_connect(id);
         assert!(is_window_extended(&driver), "{failure:?}");
     }
+}
+
+#[test]
+fn a_reply_extends_the_window_until_a_connect_is_refused() {
+    let (mut driver, id) = start_full_attempt(Policy::default(), ClaimKind::First);
+    let timeouts = driver.verifier.timeouts_mut();
+    let stamp = timeouts.stamp_transmission();
+    timeouts.record_control(to_endpoint(1), Carrier::Datagram, stamp);
+    for (failure, expected) in [(ConnectionFailure::Reset, true), (ConnectionFailure::Unreachable, false)] {
+        driver.verifier.timeouts_mut().record_failure(id, failure, 0);
+        driver.verifier.timeouts_mut().record_attempt(id);
+        assert_eq!(is_window_extended(&driver), expected, "{failure:?}");
+    }
+}
+
+#[test]
+fn the_extension_counts_from_a_late_full_attempt() {
+    let (mut driver, id) = start_full_attempt(Policy::default(), ClaimKind::First);
+    driver.verifier.timeouts_mut().cancel_request(id);
+    let id = driver.verifier.open_claim_request(to_endpoint(1), ClaimKind::First);
+    driver.verifier.timeouts_mut().record_datagram(id);
+    driver.advance_time(9000);
+    send_full_attempt(driver.verifier.timeouts_mut(), id);
+    driver.verifier.timeouts_mut().record_connect(id);
+    assert_eq!(driver.verifier.find_next_expiry(), Some(to_duration(9000 + OVERLOAD_DEADLINE_MS)));
 }
