@@ -487,8 +487,7 @@ impl RequestTable {
         self.machines.values_mut().for_each(|machine| machine.remove_expired_cookie(now));
         self.has_local_failure |= matches!(
             input,
-            Input::UnsentDatagram(_)
-                | Input::Disconnect { failure: ConnectionFailure::Local, .. }
+            Input::UnsentDatagram(_) | Input::Disconnect { failure: ConnectionFailure::Local, .. }
         );
         match *input {
             Input::Datagram(datagram) => self.receive_datagram(protocol, datagram),

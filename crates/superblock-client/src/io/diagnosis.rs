@@ -6,7 +6,7 @@ use superblock_client_core::sync::{CLOCK_POLL_INTERVAL, ConnectionFailure};
 use superblock_net::transport::{ByteCounter, TransportError};
 use tokio::{sync::watch, time::sleep};
 
-use super::{Session, failures::classify_error};
+use super::failures::classify_error;
 use crate::NetworkFailure;
 
 /// A shorter silence can be a slow link.
@@ -76,24 +76,9 @@ impl ContactLog {
 /// Diagnoses a session in which no peer has answered, also while it runs.
 pub struct NetworkMonitor {
     pub(super) log: watch::Sender<ContactLog>,
-    stream_counter: ByteCounter,
-    peer_count: usize,
-    has_proxy: bool,
-}
-
-impl Session {
-    pub(crate) fn has_proxy(&self) -> bool {
-        self.environment.socks5_proxy.is_some()
-    }
-
-    pub(crate) fn create_monitor(&self) -> NetworkMonitor {
-        NetworkMonitor {
-            log: self.contact_log.clone(),
-            stream_counter: self.stream_counter.clone(),
-            peer_count: self.list_candidates().len(),
-            has_proxy: self.has_proxy(),
-        }
-    }
+    pub(super) stream_counter: ByteCounter,
+    pub(super) peer_count: usize,
+    pub(super) has_proxy: bool,
 }
 
 impl NetworkMonitor {

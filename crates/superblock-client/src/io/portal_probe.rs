@@ -7,7 +7,7 @@ use superblock_net::transport;
 use superblock_wire::{Request, encode};
 use tokio::time::timeout;
 
-use super::{Session, diagnosis::Contact, dial};
+use super::{diagnosis::Contact, dial, session::Session};
 
 /// A portal is on the local network.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -1,23 +1,27 @@
-//! What a session reports when the device loses, changes or gains a route, or its receive buffer overflows.
+//! What a session reports when the device loses or gains a route, its proxy fails, or its receive buffer overflows.
 
 use std::{
     future::{pending, poll_fn},
+    io,
     net::{IpAddr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     task::{Context, Poll},
+    time::Duration,
 };
 
-use superblock_chain::Parameters;
-use superblock_wire::PublicKey;
+use superblock_chain::{Consensus, Parameters};
+use superblock_client_core::sync::{Action, ConnectionFailure, ConnectionId, Endpoint, Input};
+use superblock_wire::{Host, PeerAddress, PublicKey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream, UdpSocket},
 };
 
-use super::*;
+use super::{DatagramSocket, Session, directory::Directory, session::Event};
+use crate::Environment;
 
 const ENDPOINT: Endpoint = Endpoint { peer: 0, replica: 0 };
 const CONNECTION: ConnectionId = ConnectionId { endpoint: ENDPOINT, serial: 1 };

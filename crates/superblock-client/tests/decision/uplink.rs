@@ -201,13 +201,26 @@ fn stale_connections_do_not_keep_a_dead_peer_from_timing_out() {
 /// Hostile peers that report a load make the client hold back its full attempt.
 #[test]
 fn a_late_attempt_does_not_shorten_the_wait_for_an_overloaded_honest_peer() {
-    let honest = SimulatedPeer { response_delay: 3 * WINDOW, datagrams: DatagramService::Dropped, ..SimulatedPeer::from_prover(&HONEST) };
-    let hostile = SimulatedPeer::from_prover(&LIGHTER).add_overload_marks().alter_datagrams(|context, request, actions| {
-        let is_held = matches!(request, DatagramRequest::Relay { .. }) && context.now < WINDOW;
-        if is_held { Vec::new() } else { actions }
-    });
+    let honest = SimulatedPeer {
+        response_delay: 3 * WINDOW,
+        datagrams: DatagramService::Dropped,
+        ..SimulatedPeer::from_prover(&HONEST)
+    };
+    let hostile = SimulatedPeer::from_prover(&LIGHTER).add_overload_marks().alter_datagrams(
+        |context, request, actions| {
+            let is_held = matches!(request, DatagramRequest::Relay { .. }) && context.now < WINDOW;
+            if is_held { Vec::new() } else { actions }
+        },
+    );
     for seed in 0..10 {
-        let setup = SyncSetup { seed, ..create_setup(&HONEST, [vec![honest.clone()], vec![hostile.clone(); 7]].concat()) };
-        assert_ne!(setup.run_sync().outcome.result.map(|chain| chain.tip()), Ok(LIGHTER.tip()), "seed {seed}");
+        let setup = SyncSetup {
+            seed,
+            ..create_setup(&HONEST, [vec![honest.clone()], vec![hostile.clone(); 7]].concat())
+        };
+        assert_ne!(
+            setup.run_sync().outcome.result.map(|chain| chain.tip()),
+            Ok(LIGHTER.tip()),
+            "seed {seed}"
+        );
     }
 }

@@ -433,7 +433,9 @@ impl Timeouts {
 
     /// Gives `id` all the time of a request that is first sent now.
     pub fn restart_request(&mut self, id: RequestId) {
-        self.timers.entry(id).and_modify(|timer| (timer.first_sent_at, timer.restarted_duration) = (None, None));
+        self.timers
+            .entry(id)
+            .and_modify(|timer| (timer.first_sent_at, timer.restarted_duration) = (None, None));
         self.record_unsent_request(id);
     }
 

@@ -1,7 +1,6 @@
-//! Reads the sockets of a [`Session`] in bounded passes, so that no socket starves another or a timer.
+//! Runs a [`StateMachine`] on a [`Session`]. It reads the sockets in bounded passes, so that none starves another or a timer.
 
 use std::{
-    collections::VecDeque,
     future::poll_fn,
     mem,
     pin::pin,
@@ -9,26 +8,78 @@ use std::{
     time::Duration,
 };
 
-use superblock_client_core::sync::{ConnectionId, Input};
+use futures_util::FutureExt;
+use superblock_client_core::sync::{
+    ConnectionId, Input, SUSPENSION_THRESHOLD, StateMachine, StoredChain, SyncOptions, SyncOutcome,
+};
 use tokio::task::{coop::unconstrained, yield_now};
 
-use super::{Event, Session};
+use super::session::{Event, ReadPass, Session};
 
 /// The most datagrams in one pass. It exceeds what the default receive buffers of both sockets hold.
 const DATAGRAM_LIMIT: usize = 4096;
 
-/// The sockets that the current pass has not emptied yet.
-#[derive(Default)]
-pub(super) struct ReadPass {
-    remaining_datagram_count: usize,
-    connections: VecDeque<ConnectionId>,
-    /// The value of the last [`Input::ReadPass`].
-    has_backlog: bool,
-    /// Whether a due timeout precedes the next pass.
-    allows_timeout: bool,
-}
-
 impl Session {
+    /// Runs one sync of all candidates.
+    pub async fn run_sync(
+        &mut self,
+        options: SyncOptions,
+        stored: Option<StoredChain>,
+        on_input: impl FnMut(&Input<'_>),
+    ) -> SyncOutcome {
+        self.run_machine(self.create_sync(options, self.build_candidate_list(), stored), on_input).await
+    }
+
+    /// Runs `machine` until it has an outcome, and then closes its connections. `on_input` sees each
+    /// input before the machine does.
+    pub async fn run_machine<M: StateMachine>(
+        &mut self,
+        mut machine: M,
+        mut on_input: impl FnMut(&Input<'_>),
+    ) -> M::Outcome {
+        let (start, mut now) = (self.environment.clock.get_elapsed_time(), Duration::ZERO);
+        self.reported_byte_count = self.stream_counter.received_byte_count();
+        let interruption = self.interruption.clone();
+        let mut interruption = pin!(interruption.wait_until_set().fuse());
+        loop {
+            while let Some(action) = machine.poll_action() {
+                self.perform_action(action);
+            }
+            if let Some(outcome) = machine.poll_outcome() {
+                self.connections.clear();
+                // A datagram that has left its socket can still bring a claim.
+                self.events.retain(|event| matches!(event, Event::Datagram(_)));
+                self.read_pass = ReadPass::default();
+                self.directory.cancel_lookups();
+                return outcome;
+            }
+            let timeout = machine.poll_timeout().saturating_sub(now);
+            let event = tokio::select! {
+                biased;
+                () = &mut interruption => Event::Other(Input::Interruption),
+                event = self.read_event(timeout, |connection| machine.get_read_limit(connection)) => event,
+            };
+            let bytes;
+            let input = match event {
+                Event::Datagram(datagram) => {
+                    bytes = datagram;
+                    Input::Datagram(&bytes)
+                }
+                Event::Message(connection, message) => {
+                    bytes = message;
+                    Input::Message(connection, &bytes)
+                }
+                Event::Other(input) => input,
+            };
+            on_input(&input);
+            let wake_time = now.saturating_add(timeout);
+            now = self.environment.clock.get_elapsed_time().saturating_sub(start);
+            self.has_been_suspended |= now.saturating_sub(wake_time) > SUSPENSION_THRESHOLD;
+            machine.handle_input(now, input);
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
     /// Returns the next event, which is [`Input::Timeout`] if none occurs within `timeout`.
     pub(super) async fn read_event(
         &mut self,

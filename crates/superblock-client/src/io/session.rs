@@ -1,0 +1,298 @@
+//! The sockets of one sync, and the actions on them.
+
+use std::{collections::VecDeque, io};
+
+use superblock_chain::Consensus;
+use superblock_client_core::{
+    Tickets, TrafficBudget,
+    sync::{
+        Action, Candidate, CandidateList, ConnectionFailure, ConnectionId, Endpoint, Input, StoredChain,
+        SyncMachine, SyncOptions,
+    },
+    wallet::Flag,
+};
+use superblock_net::transport::{ByteCounter, ClientConnection, TransportError};
+use superblock_wire::{Host, PeerAddress, Roles};
+use tokio::sync::watch;
+
+use super::{
+    diagnosis::{Contact, ContactLog, NetworkMonitor},
+    dial,
+    directory::{Directory, Dispatch, LookupResult},
+    failures::{AcceptedTargets, classify_error, is_unreachable},
+};
+use crate::{Environment, Stream, datagram_socket::DatagramSocket, environment::draw_seed};
+
+/// The sockets that the current pass has not emptied yet.
+#[derive(Default)]
+pub(super) struct ReadPass {
+    pub(super) remaining_datagram_count: usize,
+    pub(super) connections: VecDeque<ConnectionId>,
+    /// The value of the last [`Input::ReadPass`].
+    pub(super) has_backlog: bool,
+    /// Whether a due timeout precedes the next pass.
+    pub(super) allows_timeout: bool,
+}
+
+/// An [`Input`] that owns its bytes.
+pub(super) enum Event {
+    Datagram(Vec<u8>),
+    Message(ConnectionId, Vec<u8>),
+    Other(Input<'static>),
+}
+
+/// The sockets and resolved addresses of one sync, and of the queries that follow it.
+pub struct Session {
+    pub(super) consensus: Consensus,
+    pub(super) environment: Environment,
+    pub(super) directory: Directory,
+    /// The indexes in `directory` of the monitors, the entries and the WebSocket entries.
+    role_indexes: [std::ops::Range<usize>; 3],
+    /// Created by the first datagram.
+    pub(super) datagram_socket: Option<Box<dyn DatagramSocket>>,
+    pub(super) connections: Vec<(ConnectionId, ClientConnection<Box<dyn Stream>>)>,
+    pub(super) accepted: AcceptedTargets,
+    pub(super) events: VecDeque<Event>,
+    pub(super) read_pass: ReadPass,
+    pub(super) has_received_datagram: bool,
+    pub(super) stream_counter: ByteCounter,
+    /// The bytes of `stream_counter` that an [`Input::Bytes`] has reported.
+    pub(super) reported_byte_count: u64,
+    pub(super) datagram_byte_count: u64,
+    pub(super) contact_log: watch::Sender<ContactLog>,
+    /// Drawn by the first connect.
+    proxy_password: Option<u128>,
+    /// A call with several sessions gives all of them its own.
+    pub(crate) budget: TrafficBudget,
+    /// Once it is set, each machine gets an [`Input::Interruption`].
+    pub(crate) interruption: Flag,
+    /// Whether the process was suspended during a machine. Its outcome does not tell that from an interruption.
+    pub(crate) has_been_suspended: bool,
+}
+
+impl Session {
+    /// Prepares to contact `peers`, which the caller has shuffled. A repeated key is a replica, so a
+    /// peer's index is its position among the distinct keys.
+    pub fn new(consensus: &Consensus, peers: &[PeerAddress], environment: Environment) -> Self {
+        Self {
+            consensus: consensus.clone(),
+            directory: Directory::new(
+                peers,
+                environment.is_direct().then(|| environment.resolver.clone()),
+                environment.route_lookup.clone(),
+            ),
+            role_indexes: Default::default(),
+            environment,
+            datagram_socket: None,
+            connections: Vec::new(),
+            accepted: AcceptedTargets::default(),
+            events: VecDeque::new(),
+            read_pass: ReadPass::default(),
+            has_received_datagram: false,
+            stream_counter: ByteCounter::default(),
+            reported_byte_count: 0,
+            datagram_byte_count: 0,
+            contact_log: watch::Sender::default(),
+            proxy_password: None,
+            budget: TrafficBudget::default(),
+            interruption: Flag::default(),
+            has_been_suspended: false,
+        }
+    }
+
+    /// Lets a new session use the `tickets` of earlier ones with the same clock, and add its own.
+    pub fn with_tickets(self, tickets: Tickets) -> Self {
+        Self { budget: TrafficBudget::new(tickets), ..self }
+    }
+
+    /// Adds the monitors and entries of the list to a new session.
+    pub fn with_roles(mut self, roles: &Roles) -> Self {
+        let (websocket_entries, entries) =
+            roles.entries.iter().cloned().partition(|entry| entry.websocket.is_some());
+        let monitors = Vec::from_iter(roles.monitors.iter().cloned().map(Into::into));
+        self.role_indexes =
+            [monitors, entries, websocket_entries].map(|addresses| self.directory.add_role(addresses));
+        self
+    }
+
+    /// Returns [`Self::list_candidates`] by role.
+    pub fn build_candidate_list(&self) -> CandidateList {
+        let mut peers = self.list_candidates();
+        let [monitors, entries, websocket_entries] =
+            self.role_indexes.clone().map(|indexes| peers[indexes].to_vec());
+        peers.truncate(if self.role_indexes[2].end > 0 { self.role_indexes[0].start } else { usize::MAX });
+        CandidateList { peers, monitors, entries, websocket_entries, ..CandidateList::default() }
+    }
+
+    /// Returns one candidate per key, in the order of their indexes. None is remembered.
+    pub fn list_candidates(&self) -> Vec<Candidate> {
+        self.directory.list_candidates()
+    }
+
+    /// Returns the address under which `endpoint` was listed.
+    pub fn get_address(&self, endpoint: Endpoint) -> &PeerAddress {
+        self.directory.get_listed_address(endpoint)
+    }
+
+    /// Returns the listed addresses that had not resolved when the last state machine ended.
+    pub(crate) fn list_unresolved_addresses(&self) -> Vec<PeerAddress> {
+        self.directory.list_unresolved_addresses()
+    }
+
+    pub(crate) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
+        self.directory.add_address(address)
+    }
+
+    /// Returns the bytes sent and received so far, handshakes included.
+    pub fn count_bytes(&self) -> u64 {
+        self.stream_counter.count_bytes() + self.datagram_byte_count
+    }
+
+    /// Returns whether a datagram was sent.
+    pub(crate) fn has_sent_datagram(&self) -> bool {
+        self.datagram_byte_count > 0
+    }
+
+    /// Returns a sync of `candidates`, with a seed from the operating system and a transport that the
+    /// environment can carry.
+    pub fn create_sync(
+        &self,
+        mut options: SyncOptions,
+        candidates: impl Into<CandidateList>,
+        stored: Option<StoredChain>,
+    ) -> SyncMachine {
+        options.transport = self.environment.select_transport(options.transport);
+        let unix_time = self.environment.clock.get_unix_time();
+        let candidates = candidates.into();
+        let candidate_count = candidates.peers.len();
+        let mut machine = SyncMachine::new_with_budget(
+            self.consensus.clone(),
+            options,
+            candidates,
+            stored,
+            unix_time,
+            draw_seed(),
+            self.budget.clone_at(self.environment.clock.get_elapsed_time()),
+        );
+        let peers = self.directory.list_unresolved_peers().filter(|peer| *peer < candidate_count);
+        peers.for_each(|peer| machine.mark_unresolved(peer));
+        machine
+    }
+
+    pub(crate) fn has_proxy(&self) -> bool {
+        self.environment.socks5_proxy.is_some()
+    }
+
+    pub(crate) fn create_monitor(&self) -> NetworkMonitor {
+        NetworkMonitor {
+            log: self.contact_log.clone(),
+            stream_counter: self.stream_counter.clone(),
+            peer_count: self.list_candidates().len(),
+            has_proxy: self.has_proxy(),
+        }
+    }
+
+    /// An action whose endpoint is being resolved is performed after that.
+    pub(crate) fn perform_action(&mut self, action: Action) {
+        let action = match self.directory.dispatch_action(action) {
+            Dispatch::Ready(action) => action,
+            Dispatch::Deferred => return,
+            Dispatch::NoAddress(action, cause) => return self.drop_action(action, cause),
+        };
+        match action {
+            Action::SendDatagram { endpoint, datagram } => {
+                self.datagram_socket =
+                    self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
+                let target = self.directory.get_target(endpoint);
+                match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
+                    Some(Ok(())) => {
+                        self.datagram_byte_count += datagram.len() as u64;
+                        self.accepted.datagram_endpoints.insert(endpoint);
+                    }
+                    Some(Err(error)) if self.accepted.is_datagram_error_local(endpoint, &error) => {
+                        self.events.push_back(Event::Other(Input::UnsentDatagram(endpoint)))
+                    }
+                    _ => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
+                }
+            }
+            Action::Connect { connection } => {
+                self.contact_log
+                    .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Pending));
+                let target = self.directory.get_target(connection.endpoint);
+                let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
+                let stream = dial::open_stream(&self.environment, target, proxy_password);
+                let stream = dial::add_websocket(stream, self.directory.find_websocket(connection.endpoint));
+                let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
+                self.connections
+                    .push((connection, ClientConnection::new(stream, genesis_hash, target.key, counter)));
+            }
+            Action::Send { connection, request } => {
+                if let Some((_, open)) = self.connections.iter_mut().find(|(id, _)| *id == connection) {
+                    open.queue_request(request);
+                }
+            }
+            Action::Close { connection } => self.connections.retain(|(id, _)| *id != connection),
+        }
+    }
+
+    fn has_answer(&self) -> bool {
+        self.has_received_datagram || self.contact_log.borrow().has_answer
+    }
+
+    /// Records `error`, and returns whether it is a failure of the device or of its proxy. A sync that has never had a proxy may
+    /// refuse early: its verifier discards the timeouts before the first answer.
+    fn record_connection_error(&mut self, endpoint: Endpoint, error: &io::Error) -> bool {
+        let is_proxy_lost = self.has_answer()
+            && self.has_proxy()
+            && is_unreachable(error)
+            && error.kind() != io::ErrorKind::HostUnreachable;
+        self.accepted.record_connection_error(endpoint, error, self.directory.lacks_route(endpoint))
+            || is_proxy_lost
+    }
+
+    pub(super) fn fail_connection(
+        &mut self,
+        connection: ConnectionId,
+        error: &TransportError,
+        cause: String,
+    ) {
+        let failure = match error {
+            TransportError::Io(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.events.push_back(Event::Other(Input::NoAddress(connection.endpoint)));
+                ConnectionFailure::Local
+            }
+            TransportError::Io(error) if self.record_connection_error(connection.endpoint, error) => {
+                ConnectionFailure::Local
+            }
+            _ => classify_error(error),
+        };
+        self.connections.retain(|(id, _)| *id != connection);
+        self.events.push_back(Event::Other(Input::Disconnect { connection, failure, cause }));
+    }
+
+    /// Reports that `action` was not performed, because its machine has no address.
+    fn drop_action(&mut self, action: Action, cause: String) {
+        match action {
+            Action::SendDatagram { endpoint, .. } => self
+                .events
+                .extend([Input::NoAddress(endpoint), Input::UnsentDatagram(endpoint)].map(Event::Other)),
+            Action::Connect { connection } => {
+                self.contact_log
+                    .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Unreachable));
+                self.fail_connection(connection, &io::Error::from(io::ErrorKind::NotFound).into(), cause);
+            }
+            Action::Send { .. } | Action::Close { .. } => {}
+        }
+    }
+
+    pub(super) fn finish_lookup(&mut self, LookupResult { endpoint, is_reported, actions }: LookupResult) {
+        if self.directory.find_resolved_address(endpoint).is_some() {
+            let is_name = matches!(self.directory.get_listed_address(endpoint).host, Host::Name(_));
+            let (peer, count) = (endpoint.peer, self.directory.count_replicas(endpoint.peer));
+            let input = Input::Lookup { endpoint, is_pending: false };
+            self.events.extend(is_reported.then_some(Event::Other(input)));
+            self.events.extend(is_name.then_some(Event::Other(Input::ReplicaCount { peer, count })));
+        }
+        actions.into_iter().for_each(|action| self.perform_action(action));
+    }
+}
