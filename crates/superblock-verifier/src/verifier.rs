@@ -330,7 +330,7 @@ impl Verifier {
     }
 
     /// By default, keeps the window of a machine that replies or completes connects open for `deadline` after the first
-    /// answer, and after the start of its full attempt.
+    /// answer, and for almost as long after a late full attempt.
     pub fn set_overload_deadline(&mut self, deadline: Duration) {
         self.overload_deadline = deadline;
     }

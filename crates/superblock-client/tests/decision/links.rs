@@ -38,7 +38,7 @@ fn a_dead_peer_on_a_600_ms_link_costs_the_live_ones_few_requests() {
 fn seven_silent_peers_cost_less_than_5_s() {
     let record = create_setup(&HONEST, [list_silent_peers(7), list_peers(&HONEST, 13)].concat()).run_sync();
     assert_adopts_honest_tip(&record);
-    assert_ends_within(&record, 5000);
+    assert_meets_released_limit(record.elapsed, 5000);
 }
 
 #[test]

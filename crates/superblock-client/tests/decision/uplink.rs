@@ -202,7 +202,7 @@ fn stale_connections_do_not_keep_a_dead_peer_from_timing_out() {
 #[test]
 fn a_late_attempt_does_not_shorten_the_wait_for_an_overloaded_honest_peer() {
     let honest = SimulatedPeer {
-        response_delay: 3 * WINDOW,
+        response_delay: to_duration(10_000),
         datagrams: DatagramService::Dropped,
         ..SimulatedPeer::from_prover(&HONEST)
     };

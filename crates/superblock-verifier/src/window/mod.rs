@@ -98,15 +98,19 @@ struct Timer {
     control_carrier: Option<Carrier>,
     /// Whether its timeout can permit an adoption. If not, one control request at its end suffices.
     permits_adoption: bool,
+    /// Whether the nodes have reported a load during it, so that its control requests are rarer.
+    has_met_load: bool,
     /// Whether UDP applied when it was opened.
     accepts_datagram_controls: bool,
+    /// The time at which it would have expired, once the answer to its last control request is late.
+    completed_at: Option<Duration>,
     /// `None` until its full attempt starts.
     controls: Option<ControlSeries>,
     /// While its machine [may be overloaded](MachineRecord::may_be_overloaded), it does not expire within this time of the
     /// [restart](Timeouts::restart_timers) of the timers.
     overload_deadline: Duration,
-    /// The start of its full attempt, from which `overload_deadline` counts if that is later.
-    restarted_at: Duration,
+    /// The start of its full attempt. A late one gets `overload_deadline` too, less half a window.
+    attempted_at: Option<Duration>,
     /// Added to both parts of `limit`.
     extension: Duration,
 }
@@ -119,8 +123,13 @@ impl Timer {
         self.updated_at = self.updated_at.max(now);
     }
 
+    /// Returns whether its full attempt has lasted until `time`.
+    fn is_attempted_until(&self, time: Duration) -> bool {
+        self.completed_at.is_some() || time <= self.attempt_end
+    }
+
     fn discard_attempt(&mut self) {
-        (self.counted_duration, self.controls) = (Duration::ZERO, None);
+        (self.counted_duration, self.controls, self.completed_at) = (Duration::ZERO, None, None);
     }
 }
 
@@ -229,10 +238,12 @@ impl Timeouts {
             has_expired: false,
             control_carrier: None,
             permits_adoption: false,
+            has_met_load: false,
             accepts_datagram_controls: uses_datagrams,
+            completed_at: None,
             controls: None,
             overload_deadline: Duration::ZERO,
-            restarted_at: Duration::ZERO,
+            attempted_at: None,
             extension: Duration::ZERO,
         };
         self.timers.insert(id, timer);
@@ -257,6 +268,20 @@ impl Timeouts {
             timer.control_carrier = Some(if uses_datagrams { Carrier::Datagram } else { Carrier::Stream });
             timer.permits_adoption = permits_adoption;
         });
+    }
+
+    /// Lets the open requests whose timeouts permit no adoption expire without control requests.
+    pub fn waive_controls(&mut self) {
+        self.timers
+            .values_mut()
+            .filter(|timer| !timer.permits_adoption)
+            .for_each(|timer| timer.control_carrier = None);
+    }
+
+    /// Records that the nodes report a load. The open requests then need a control request only near their end, because
+    /// more of them make an overloaded network collapse. See `journal/window-rule.md`.
+    pub fn record_load(&mut self) {
+        self.timers.values_mut().for_each(|timer| timer.has_met_load = true);
     }
 
     /// Records whether any peer could answer a control request. Returns whether that is new: the timeouts until then count for no adoption.
@@ -304,11 +329,14 @@ impl Timeouts {
             } {
                 timer.control_carrier = Some(carrier);
             }
-            if timer.control_carrier == Some(carrier)
-                && timer
-                    .controls
-                    .as_mut()
-                    .is_some_and(|controls| !controls.add_answer(carrier, stamp, now, limits))
+            let Some(controls) = timer.controls.as_mut().filter(|_| timer.control_carrier == Some(carrier))
+            else {
+                continue;
+            };
+            if !controls.add_answer(carrier, stamp, now, limits)
+                || timer.completed_at.is_some_and(|time| {
+                    time < controls.find_earliest_expiry(limits) && timer.permits_adoption
+                })
             {
                 timer.missing_datagram_count = timer.missing_datagram_count.max(timer.uses_datagrams.into());
                 self.restart_request(id);
@@ -324,7 +352,7 @@ impl Timeouts {
         let timers = self.timers.iter().filter(|(_, timer)| {
             self.awaits_controls
                 && timer.control_carrier == Some(carrier)
-                && self.clock.now() <= timer.attempt_end.saturating_add(RETRY_TOLERANCE)
+                && timer.is_attempted_until(self.clock.now().saturating_sub(RETRY_TOLERANCE))
         });
         timers.filter_map(|(id, timer)| self.find_control_due_time(timer, self.estimate_expiry(*id)?)).min()
     }
@@ -348,9 +376,9 @@ impl Timeouts {
         self.timers.contains_key(&id)
     }
 
-    /// Returns whether `id` is open, and [`Self::expire_requests`] has returned it.
+    /// Returns whether `id` is open, and needs no full attempt any more: it has expired, or lacks only a control request.
     pub fn has_expired(&self, id: RequestId) -> bool {
-        self.timers.get(&id).is_some_and(|timer| timer.has_expired)
+        self.timers.get(&id).is_some_and(|timer| timer.has_expired || timer.completed_at.is_some())
     }
 
     fn update_timer(&mut self, id: RequestId, update: impl FnOnce(&mut Timer, &mut MachineRecord)) {
@@ -368,10 +396,8 @@ impl Timeouts {
         }
         if is_counting(timer) {
             let start = SendStamp { sequence_number: self.transmission_count, time: timer.updated_at };
-            timer.controls.get_or_insert_with(|| {
-                timer.restarted_at = now;
-                ControlSeries::new(start)
-            });
+            timer.controls.get_or_insert(ControlSeries::new(start));
+            timer.attempted_at.get_or_insert(now);
         }
     }
 
@@ -406,7 +432,7 @@ impl Timeouts {
         (self.awaits_overloaded_machines, self.restarted_at) = (awaits_overloaded_machines, self.clock.now());
         for timer in self.timers.values_mut() {
             timer.update_count(self.clock.now());
-            (timer.counted_duration, timer.has_expired) = (Duration::ZERO, false);
+            (timer.counted_duration, timer.has_expired, timer.completed_at) = (Duration::ZERO, false, None);
         }
     }
 
@@ -423,7 +449,8 @@ impl Timeouts {
             self.timers.values_mut().filter(|timer| timer.endpoint == endpoint && timer.uses_datagrams)
         {
             timer.missing_datagram_count = (timer.missing_datagram_count + 1).min(ATTEMPT_DATAGRAM_COUNT);
-            timer.discard_attempt();
+            // Its connection stays, so its controls must still show a gap.
+            (timer.counted_duration, timer.completed_at) = (Duration::ZERO, None);
         }
     }
 
@@ -433,9 +460,9 @@ impl Timeouts {
 
     /// Gives `id` all the time of a request that is first sent now.
     pub fn restart_request(&mut self, id: RequestId) {
-        self.timers
-            .entry(id)
-            .and_modify(|timer| (timer.first_sent_at, timer.restarted_duration) = (None, None));
+        self.timers.entry(id).and_modify(|timer| {
+            (timer.first_sent_at, timer.restarted_duration, timer.attempted_at) = (None, None, None)
+        });
         self.record_unsent_request(id);
     }
 
@@ -469,7 +496,7 @@ impl Timeouts {
                 timer.retry_run_time.map_or(timer.updated_at.saturating_sub(timer.attempt_end), |time| {
                     run_time.saturating_sub(time)
                 });
-            if lateness > RETRY_TOLERANCE {
+            if lateness > RETRY_TOLERANCE && timer.completed_at.is_none() {
                 timer.discard_attempt();
             }
             (timer.attempt_end, timer.retry_run_time) = (Duration::MAX, None);
@@ -577,6 +604,11 @@ impl Timeouts {
         } else {
             (window, Duration::ZERO)
         };
+        if timer.has_met_load && timer.permits_adoption {
+            let (longest_gap, lead_time) = (duration.saturating_add(round_trip), claim_timeout / 20 * 3);
+            let (round_trip, interval) = (round_trip + lead_time, duration.saturating_sub(lead_time));
+            return ControlLimits { round_trip, interval, longest_gap, duration: Duration::ZERO };
+        }
         let longest_gap = interval.saturating_add(claim_timeout / 10 + 2 * round_trip);
         ControlLimits { round_trip, interval: interval.saturating_add(round_trip / 2), longest_gap, duration }
     }
@@ -592,7 +624,7 @@ impl Timeouts {
         let is_confirmed = !self.awaits_controls
             || timer.control_carrier.is_none()
             || (timer.controls.is_some() && self.find_control_due_time(timer, time).is_none());
-        (time <= timer.attempt_end && (is_confirmed || time > self.clock.now())).then_some(time)
+        (timer.is_attempted_until(time) && (is_confirmed || time > self.clock.now())).then_some(time)
     }
 
     /// Returns the time at which `id` expires if each of its failed connections is retried, and each control request answered, in time.
@@ -600,6 +632,9 @@ impl Timeouts {
         let timer =
             self.timers.get(&id).filter(|timer| timer.missing_datagram_count == 0 && !timer.has_expired)?;
         let machine = self.machines.get(&timer.endpoint).filter(|machine| machine.lookup_start.is_none())?;
+        if timer.completed_at.is_some() {
+            return timer.completed_at;
+        }
         let [window, attempt_duration] = [timer.limit.window, timer.limit.attempt_duration]
             .map(|duration| self.scale_duration(duration)?.checked_add(timer.extension));
         let mut time =
@@ -609,8 +644,11 @@ impl Timeouts {
             time = time.max(controls.find_earliest_expiry(self.get_timer_limits(timer)));
         }
         if self.awaits_overloaded_machines && machine.may_be_overloaded() {
-            time =
-                time.max(self.restarted_at.max(timer.restarted_at).saturating_add(timer.overload_deadline));
+            time = time.max(
+                self.restarted_at
+                    .max(timer.attempted_at.unwrap_or_default().saturating_sub(self.claim_timeout / 2))
+                    .saturating_add(timer.overload_deadline),
+            );
         }
         Some(time)
     }
@@ -623,6 +661,14 @@ impl Timeouts {
             Vec::from_iter(ids.filter(|id| self.find_expiry(*id).is_some_and(|time| time <= now)));
         for id in &expired_ids {
             self.timers.entry(*id).and_modify(|timer| timer.has_expired = true);
+        }
+        for id in Vec::from_iter(self.timers.keys().copied()) {
+            let is_complete = |time: &Duration| {
+                *time <= self.timers[&id].attempt_end && time.saturating_add(self.claim_timeout / 8) <= now
+            };
+            if let Some(time) = self.estimate_expiry(id).filter(is_complete) {
+                self.timers.entry(id).and_modify(|timer| timer.completed_at = Some(time));
+            }
         }
         expired_ids
     }

@@ -298,3 +298,51 @@ fn a_control_request_has_a_fresh_nonce_and_changes_no_other() {
     assert_eq!(nonces[0][0], nonces[1][2]);
     assert_eq!(std::collections::BTreeSet::from_iter(&nonces[1]).len(), 3);
 }
+
+#[test]
+fn only_a_timeout_that_permits_no_adoption_can_do_without_control_requests() {
+    let (mut driver, _) = start_window(Datagram, true);
+    let id = driver.open_any_round(to_endpoint(0), &build_honest(TIP_HEIGHT));
+    send_full_attempt(driver.verifier.timeouts_mut(), id);
+    driver.verifier.timeouts_mut().waive_controls();
+    assert!(!is_closed_at(&mut driver, 5000));
+    assert_ne!(driver.evidence().claims()[0].state, ClaimState::Standing);
+}
+
+#[test]
+fn a_full_attempt_ends_500_ms_after_its_time_and_its_window_still_closes_with_a_late_answer() {
+    let (mut driver, id) = start_window(Datagram, true);
+    answer_controls(&mut driver, Datagram, &[0, 1500, 3000]);
+    for (time, expected) in [(4499, false), (4500, true)] {
+        advance_to(&mut driver, time);
+        driver.verifier.expire_requests();
+        assert_eq!(driver.verifier.timeouts().has_expired(id), expected);
+    }
+    let stamp = driver.verifier.timeouts_mut().stamp_transmission();
+    driver.verifier.timeouts_mut().record_failure(id, ConnectionFailure::Reset, 0);
+    advance_to(&mut driver, 4700);
+    assert_eq!(driver.verifier.timeouts_mut().record_control(to_endpoint(0), Datagram, stamp), []);
+    advance_to(&mut driver, 6000);
+    driver.verifier.timeouts_mut().record_attempt(id);
+    assert!(is_closed_at(&mut driver, 6000));
+}
+
+#[test]
+fn an_ended_attempt_starts_again_if_it_may_have_left_the_uplink_late() {
+    let (mut driver, id) = start_window(Datagram, true);
+    let stamp = driver.verifier.timeouts_mut().stamp_transmission();
+    expire_requests(&mut driver, 4500);
+    assert_eq!(driver.verifier.timeouts_mut().record_control(to_endpoint(0), Datagram, stamp), [id]);
+    assert!(!driver.verifier.timeouts().has_expired(id));
+}
+
+#[test]
+fn on_a_loaded_network_one_control_request_near_the_end_closes_a_window() {
+    for (time, is_restarted) in [(3340, false), (3460, false), (3461, true)] {
+        let (mut driver, id) = start_window(Datagram, true);
+        driver.verifier.timeouts_mut().record_load();
+        assert_eq!(find_control_times(&driver), [Some(2800), None]);
+        assert_eq!(answer_control(&mut driver, Datagram, time, time) == [id], is_restarted);
+        assert_eq!(is_closed_at(&mut driver, 4000), !is_restarted);
+    }
+}

@@ -93,5 +93,5 @@ fn the_extension_counts_from_a_late_full_attempt() {
     driver.advance_time(9000);
     send_full_attempt(driver.verifier.timeouts_mut(), id);
     driver.verifier.timeouts_mut().record_connect(id);
-    assert_eq!(driver.verifier.find_next_expiry(), Some(to_duration(9000 + OVERLOAD_DEADLINE_MS)));
+    assert_eq!(driver.verifier.find_next_expiry(), Some(to_duration(9000 + OVERLOAD_DEADLINE_MS - 2000)));
 }

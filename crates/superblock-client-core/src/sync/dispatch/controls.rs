@@ -13,8 +13,6 @@ const STEP_REQUEST_COUNTS: [usize; 3] = [1, 3, 8];
 const STREAM_STEP: usize = 5;
 /// After this many steps without an answer, their interval doubles three times.
 const UNDOUBLED_STEP_COUNT: usize = 6;
-/// The least time between the first steps on a loaded network.
-const LOADED_STEP_INTERVAL: Duration = Duration::from_millis(500);
 /// Once unrequested bytes have stopped the clock for this long, prompt answers must show that they do not fill the link.
 const FLOOD_DURATION: Duration = Duration::from_millis(500);
 
@@ -40,20 +38,28 @@ impl Controls {
     pub(super) fn send_requests(&mut self, state: &mut SyncState) -> Duration {
         self.remove_ended_requests(state);
         self.test_flood(state);
+        let is_loaded = state.may_be_loaded();
+        if is_loaded {
+            state.verifier.timeouts_mut().record_load();
+        }
+        if state.reaches_only_websockets() || is_loaded {
+            state.verifier.timeouts_mut().waive_controls();
+        }
         let (timeouts, now) = (state.verifier.timeouts(), state.now());
         let [datagram_time, stream_time] = [Carrier::Datagram, Carrier::Stream]
             .map(|carrier| timeouts.find_control_time(carrier).unwrap_or(Duration::MAX));
         let due_time = datagram_time.min(stream_time);
         if now < due_time {
             (self.step_count, self.next_step_time, self.is_lagging) = (0, Duration::ZERO, false);
+            self.machine_index *= usize::from(self.flood_request_time.is_some());
             return due_time;
         } else if now < self.next_step_time {
             return self.next_step_time;
         }
         let burst_count =
-            STEP_REQUEST_COUNTS.get(self.step_count).filter(|_| !state.is_loaded && !self.is_lagging);
+            STEP_REQUEST_COUNTS.get(self.step_count).copied().filter(|_| !is_loaded && !self.is_lagging);
         let carrier = if datagram_time <= now { Carrier::Datagram } else { Carrier::Stream };
-        self.send_step(state, carrier, *burst_count.unwrap_or(&1));
+        self.send_step(state, carrier, burst_count.unwrap_or(1));
         self.step_count += 1;
         // The link may have begun to filter datagrams.
         if carrier == Carrier::Datagram && (stream_time <= now || self.step_count % 8 == STREAM_STEP) {
@@ -61,7 +67,6 @@ impl Controls {
         }
         let timeout = state.table.get_retransmission_timeout() - state.table.get_spread_allowance();
         let interval = match self.step_count < STEP_REQUEST_COUNTS.len() && !self.is_lagging {
-            true if state.is_loaded => LOADED_STEP_INTERVAL,
             true => timeout,
             false => {
                 let doubling_count = self.step_count.saturating_sub(UNDOUBLED_STEP_COUNT).min(3);
@@ -137,8 +142,14 @@ fn list_machines(state: &SyncState, carrier: Carrier) -> Vec<Endpoint> {
     machines.sort_by_cached_key(|endpoint| {
         let claimant_count = list_claims(endpoint).map(|claim| evidence.list_claims(claim.tip).count()).min();
         let is_connected = carrier == Carrier::Stream && state.table.has_idle_connection(*endpoint);
-        let answer_time = state.table.get_machine(*endpoint).answered_at.unwrap_or(Duration::MAX);
-        (state.get_machine(*endpoint).is_slow, !is_connected, Reverse(claimant_count), answer_time)
+        let machine = state.table.get_machine(*endpoint);
+        (
+            state.get_machine(*endpoint).is_slow,
+            !is_connected,
+            Reverse(claimant_count),
+            machine.is_busy,
+            Reverse(machine.answered_at),
+        )
     });
     machines
 }
