@@ -108,3 +108,4 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [wallet-daily-work](wallet-daily-work.md) | Sending, many payments and cheap following | partly: [payments](payments.md) |
 | [wallet-networks](wallet-networks.md) | The wallet on real networks: dead machines, names, blocked UDP and slow links | partly: [trusted-core](trusted-core.md), [names](names.md) |
 | [wallet-state](wallet-state.md) | The wallet's state: no lock, no files in its logic, and stored notices | |
+| [window-rule](window-rule.md) | Control requests replace the detectors of local failures | |

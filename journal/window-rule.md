@@ -1,0 +1,56 @@
+# The window rule
+
+**Problem.** Silence permits an adoption, so each other cause of silence had a detector: routes, firewall, proxy, a model of the uplink, the first answer,
+floods and a link check. The link check covered only a window's last second. An outage from 0.5 to 3.2 s let a lighter fork win against an honest peer 1.2 s away (T43),
+and one from 2 to 17 s named that peer as stalled (L7).
+
+**Decision.** The verifier stamps each transmission. An answer of a listed peer confirms the attempts before its stamp. A window counts from the first such answer,
+needs one from its last round trip, and restarts after a gap. The dispatcher only sends the control requests that are due, so the random policy can omit them.
+
+| simulated, 100 ms links | before | after |
+|---|---|---|
+| control requests of a healthy sync | 0 | 0 |
+| control datagrams beside a dead peer | 1 | 4, and no connect |
+| time with one or two dead peers | under 4.4 s | under 4.4 s |
+| time with seven dead peers | over 5 s | under 5 s |
+| the outage from 0.5 to 3.2 s | lighter fork | honest tip, as for 168 other outages |
+
+## Options
+
+- **Subtract an outage instead of restarting.** Rejected on paper: a peer that needs over 1.5 s can lose every reply to the outage, and the rest of its window is too short for another.
+- **Controls on both carriers.** Not built. A carrier that never answers must count as unusable, so a TCP control adds only a handshake, which costs a node three syncs.
+  A request with both carriers takes its controls by datagram, and by connection after an outage of those. One without UDP takes them only by connection.
+- **The same rule for every round.** A sync whose data was dropped made 18 connects instead of at most 5. A round whose stall permits no adoption now has one control, at its end.
+- **The same rule under load.** It makes the model of many phones collapse:
+
+| controls while nodes report a load | power loss, syncs/s | burst, verified | overload, verified |
+|---|---|---|---|
+| the link check | 6,050 | 82% | 84% |
+| every 1.25 s | 4,660 | 27% | 31% |
+| that, and attempts end without their last answer | 4,710 | 25% | 48% |
+| at both ends | 3,900 | 58% | 33% |
+| only at the end | 5,990 | 77% | 78% |
+
+So a loaded network keeps the last, which is the old protection, and T43 and L7 remain there. Hostile peers can feign that load. The model is chaotic:
+about 40 variants of the last row gave 5,660 to 6,180 syncs/s against a test's floor of 6,000. The chosen one, which repeats a control after the retransmission timeout, passes within that noise.
+
+## Wrong guesses
+
+- The expiry time moved with each repeated datagram once the attempt was complete. On a link with 1 s of delay, no control was ever late enough.
+- Controls are claims, so asking the first peers gave hostile ones more false claims and exhausted the header budget. The claimants of the most common tip are now asked first.
+- A denied datagram reset the series of controls, so a connect from before a firewall's block was never replaced.
+
+## What stays
+
+- The link clock, because the scheduler runs on it. The read passes, because a control by datagram says nothing about an unread connection.
+- The proxy's failures before its CONNECT: open tunnels answer controls while a full proxy opens no new one.
+- An address that is denied from the start counts as dead. Otherwise a list with IPv6 addresses would stop each phone that lacks IPv6.
+- The diagnosis and the probe for portals, which only explain a refusal.
+
+**No longer detected:** a route of one address family that is lost during a pending connect without UDP, and a changed local address while new connections answer at once.
+
+## The overloaded honest peer
+
+Controls cannot help if idle hostile peers answer them. A window has about six datagrams and a few SYNs, and if all are lost the inputs are those of a dead peer.
+The code had two further paths, which are closed. The 13 s of an overloaded machine counted from the sync's first answer, so peers that made the client hold back its attempt could use them up.
+And a machine that had answered a hello, but completed no connect, got only 4 s. Neither is shown to have caused the four wrong tips on real processes.
