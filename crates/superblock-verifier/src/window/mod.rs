@@ -333,11 +333,11 @@ impl Timeouts {
             else {
                 continue;
             };
-            if !controls.add_answer(carrier, stamp, now, limits)
-                || timer.completed_at.is_some_and(|time| {
-                    time < controls.find_earliest_expiry(limits) && timer.permits_adoption
-                })
-            {
+            if controls.add_answer(carrier, stamp, now, limits) {
+                timer
+                    .completed_at
+                    .take_if(|time| timer.permits_adoption && *time < controls.find_earliest_expiry(limits));
+            } else {
                 timer.missing_datagram_count = timer.missing_datagram_count.max(timer.uses_datagrams.into());
                 self.restart_request(id);
                 outage_ids.push(id);

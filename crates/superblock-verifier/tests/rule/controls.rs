@@ -328,12 +328,13 @@ fn a_full_attempt_ends_500_ms_after_its_time_and_its_window_still_closes_with_a_
 }
 
 #[test]
-fn an_ended_attempt_starts_again_if_it_may_have_left_the_uplink_late() {
+fn an_ended_attempt_continues_if_it_may_have_left_the_uplink_late() {
     let (mut driver, id) = start_window(Datagram, true);
     let stamp = driver.verifier.timeouts_mut().stamp_transmission();
     expire_requests(&mut driver, 4500);
-    assert_eq!(driver.verifier.timeouts_mut().record_control(to_endpoint(0), Datagram, stamp), [id]);
+    assert_eq!(driver.verifier.timeouts_mut().record_control(to_endpoint(0), Datagram, stamp), []);
     assert!(!driver.verifier.timeouts().has_expired(id));
+    assert_eq!(estimate_expiry(&driver, id), Some(7860));
 }
 
 #[test]
