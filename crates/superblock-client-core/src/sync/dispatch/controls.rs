@@ -38,7 +38,7 @@ impl Controls {
     pub(super) fn send_requests(&mut self, state: &mut SyncState) -> Duration {
         self.remove_ended_requests(state);
         self.test_flood(state);
-        let is_loaded = state.may_be_loaded();
+        let is_loaded = state.table.machines().values().any(|machine| machine.is_busy);
         if is_loaded {
             state.verifier.timeouts_mut().record_load();
         }
