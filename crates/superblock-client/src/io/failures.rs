@@ -10,6 +10,8 @@ use superblock_net::{dial::is_resource_exhaustion, transport::TransportError};
 #[derive(Default)]
 pub(super) struct AcceptedTargets {
     pub(super) datagram_endpoints: BTreeSet<Endpoint>,
+    /// Those of them whose last datagram was a local failure.
+    pub(super) denied_endpoints: BTreeSet<Endpoint>,
     /// A connect counts once it has completed, or has ended otherwise than by a denial.
     pub(super) connect_endpoints: BTreeSet<Endpoint>,
 }

@@ -208,8 +208,12 @@ impl Session {
                     Some(Ok(())) => {
                         self.datagram_byte_count += datagram.len() as u64;
                         self.accepted.datagram_endpoints.insert(endpoint);
+                        if self.accepted.denied_endpoints.remove(&endpoint) {
+                            self.fail_connects(endpoint);
+                        }
                     }
                     Some(Err(error)) if self.accepted.is_datagram_error_local(endpoint, &error) => {
+                        self.accepted.denied_endpoints.insert(endpoint);
                         self.events.push_back(Event::Other(Input::UnsentDatagram(endpoint)))
                     }
                     _ => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
@@ -268,6 +272,16 @@ impl Session {
         };
         self.connections.retain(|(id, _)| *id != connection);
         self.events.push_back(Event::Other(Input::Disconnect { connection, failure, cause }));
+    }
+
+    /// Fails the pending connects to `endpoint`. After a denial, their next SYN can be later than a window.
+    fn fail_connects(&mut self, endpoint: Endpoint) {
+        let connects =
+            self.connections.iter().filter(|(id, open)| id.endpoint == endpoint && open.is_dialing());
+        for id in Vec::from_iter(connects.map(|(id, _)| *id)) {
+            let error = io::Error::from(io::ErrorKind::NetworkDown).into();
+            self.fail_connection(id, &error, "the device has denied packets to this machine".to_owned());
+        }
     }
 
     /// Reports that `action` was not performed, because its machine has no address.
