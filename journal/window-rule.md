@@ -33,6 +33,7 @@ needs one from its last round trip, and restarts after a gap. The dispatcher onl
 
 So a loaded network keeps the last, which is the old protection, and T43 and L7 remain there. Hostile peers can feign that load. The model is chaotic:
 about 40 variants of the last row gave 5,660 to 6,180 syncs/s against a test's floor of 6,000. The chosen one, which repeats a control after the retransmission timeout, passes within that noise.
+One busy node suffices for it, because the idle side of a fork hides the load: that case carried 1,267 syncs/s without this, and 1,627 with it.
 
 ## Wrong guesses
 
