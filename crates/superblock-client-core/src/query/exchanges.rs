@@ -500,6 +500,7 @@ impl Exchanges {
     fn record_event(&mut self, Endpoint { peer, .. }: Endpoint, input: &Input<'_>) {
         match *input {
             Input::Message(..) => _ = self.interrupted_peers.remove(&peer),
+            Input::UnsentRequest(_) => _ = self.interrupted_peers.insert(peer),
             Input::Disconnect { failure, .. } => {
                 self.interrupted_peers.extend((failure == ConnectionFailure::Local).then_some(peer));
                 self.record_failure(

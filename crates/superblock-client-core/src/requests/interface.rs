@@ -38,6 +38,8 @@ pub enum Input<'a> {
     DatagramError(Endpoint),
     /// The client lacked a descriptor, a buffer or memory for a datagram.
     UnsentDatagram(Endpoint),
+    /// The device or its proxy holds back what was sent on this connection, which stays open.
+    UnsentRequest(ConnectionId),
     /// The driver starts to read all that its sockets hold now, which is nothing unless `has_backlog`. A driver that
     /// passes on each input when it arrives need not report this.
     ReadPass { has_backlog: bool },
@@ -67,7 +69,8 @@ impl Input<'_> {
     /// Returns the connection that it concerns.
     pub(crate) fn get_connection(&self) -> Option<ConnectionId> {
         match *self {
-            Self::Connected(connection)
+            Self::UnsentRequest(connection)
+            | Self::Connected(connection)
             | Self::Message(connection, _)
             | Self::Disconnect { connection, .. } => Some(connection),
             Self::Bytes { connection, .. } => connection,

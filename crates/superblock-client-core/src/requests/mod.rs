@@ -487,12 +487,19 @@ impl RequestTable {
         self.machines.values_mut().for_each(|machine| machine.remove_expired_cookie(now));
         self.has_local_failure |= matches!(
             input,
-            Input::UnsentDatagram(_) | Input::Disconnect { failure: ConnectionFailure::Local, .. }
+            Input::UnsentDatagram(_)
+                | Input::UnsentRequest(_)
+                | Input::Disconnect { failure: ConnectionFailure::Local, .. }
         );
         match *input {
             Input::Datagram(datagram) => self.receive_datagram(protocol, datagram),
             Input::DatagramError(endpoint) => self.record_send_error(protocol.timeouts_mut(), endpoint),
             Input::UnsentDatagram(endpoint) => protocol.timeouts_mut().record_unsent_datagram(endpoint),
+            Input::UnsentRequest(connection) => {
+                if let Some(id) = self.find_request(connection) {
+                    protocol.timeouts_mut().record_unsent_request(id);
+                }
+            }
             Input::ReadPass { has_backlog } => protocol.timeouts_mut().record_read_pass(has_backlog),
             Input::Bytes { connection, byte_count } => {
                 self.receive_bytes(protocol.timeouts_mut(), connection, byte_count)

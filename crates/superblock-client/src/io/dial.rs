@@ -83,18 +83,22 @@ fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
     Ok(())
 }
 
+pub(super) async fn connect_to_proxy(proxy: SocketAddr) -> io::Result<TcpStream> {
+    // `HostUnreachable` is reserved for the proxy's reply about the peer.
+    connect_first(&[proxy], configure_socket).await.map_err(|cause| match cause.kind() {
+        io::ErrorKind::HostUnreachable | io::ErrorKind::TimedOut => {
+            io::Error::new(io::ErrorKind::NetworkUnreachable, cause)
+        }
+        _ => cause,
+    })
+}
+
 async fn connect_through_proxy(
     proxy: SocketAddr,
     peer: &PeerAddress,
     password: u128,
 ) -> io::Result<TcpStream> {
-    // `HostUnreachable` is reserved for the proxy's reply about the peer.
-    let mut stream = connect_first(&[proxy], configure_socket).await.map_err(|cause| match cause.kind() {
-        io::ErrorKind::HostUnreachable | io::ErrorKind::TimedOut => {
-            io::Error::new(io::ErrorKind::NetworkUnreachable, cause)
-        }
-        _ => cause,
-    })?;
+    let mut stream = connect_to_proxy(proxy).await?;
     open_tunnel(&mut stream, peer, password).await?;
     Ok(stream)
 }

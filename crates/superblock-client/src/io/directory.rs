@@ -15,11 +15,12 @@ use std::{
 
 use futures_util::{FutureExt, future::BoxFuture};
 use superblock_client_core::sync::{Action, Candidate, Endpoint};
-use superblock_net::dial::{HostAddresses, has_route, resolve_routes};
+use superblock_net::dial::{HostAddresses, resolve_routes};
 use superblock_wire::{EntryAddress, Host, PeerAddress, WebSocketTarget};
 use tokio::time::{sleep, timeout};
 
-use crate::{Resolver, RouteLookup};
+use super::routes::RouteProbe;
+use crate::Resolver;
 
 /// A longer lookup has failed. By default, each silent name server takes 5 s.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -82,21 +83,14 @@ pub(super) enum Dispatch {
     NoAddress(Action, String),
 }
 
-fn is_routed(routes: &Option<RouteLookup>, address: SocketAddr) -> bool {
-    routes
-        .as_ref()
-        .map_or_else(|| has_route(address.ip(), address.port()), |lookup| lookup(address).is_some())
-}
-
 /// Fails if no address of `peer` has a route, because a failed query can hide the other address family or the NAT64
 /// prefix. A listed IPv6 address depends on no query.
 async fn resolve_peer(
     resolver: &Resolver,
     PeerAddress { host, port, .. }: &PeerAddress,
-    routes: &Option<RouteLookup>,
+    has_route: &RouteProbe,
 ) -> io::Result<HostAddresses> {
-    let lookup =
-        resolve_routes(resolver, host, *port, |address, port| is_routed(routes, (address, port).into()));
+    let lookup = resolve_routes(resolver, host, *port, |address, port| has_route((address, port).into()));
     let result = timeout(LOOKUP_TIMEOUT, lookup)
         .await
         .map_err(|_| io::Error::other(format!("cannot resolve {host} within {LOOKUP_TIMEOUT:?}")))??;
@@ -110,25 +104,15 @@ pub(super) struct Directory {
     peers: Vec<Vec<Replica>>,
     /// `None` if a proxy or a dialer resolves the hosts.
     resolver: Option<Resolver>,
-    routes: Option<RouteLookup>,
     lookups: BTreeMap<Endpoint, Lookup>,
     /// The peers that the running state machine has contacted. It may not know the others.
     contacted_peers: BTreeSet<usize>,
 }
 
 impl Directory {
-    pub(super) fn new(
-        addresses: &[PeerAddress],
-        resolver: Option<Resolver>,
-        routes: Option<RouteLookup>,
-    ) -> Self {
-        let mut directory = Self {
-            peers: Vec::new(),
-            resolver,
-            routes,
-            lookups: BTreeMap::new(),
-            contacted_peers: BTreeSet::new(),
-        };
+    pub(super) fn new(addresses: &[PeerAddress], resolver: Option<Resolver>) -> Self {
+        let mut directory =
+            Self { peers: Vec::new(), resolver, lookups: BTreeMap::new(), contacted_peers: BTreeSet::new() };
         for address in addresses {
             directory.add_address(address);
         }
@@ -194,11 +178,6 @@ impl Directory {
         self.peers[endpoint.peer][endpoint.replica].resolved.as_ref()?.to_socket_address()
     }
 
-    /// Returns whether `endpoint` has an address, and the device no route to it.
-    pub(super) fn lacks_route(&self, endpoint: Endpoint) -> bool {
-        self.find_resolved_address(endpoint).is_some_and(|address| !is_routed(&self.routes, address))
-    }
-
     /// Returns the peers with a name that this directory has still to resolve.
     pub(super) fn list_unresolved_peers(&self) -> impl Iterator<Item = usize> {
         let is_unresolved =
@@ -215,13 +194,12 @@ impl Directory {
     }
 
     /// Adds a replica for each address that has gained a route since its lookup. Returns their peers.
-    pub(super) fn add_routed_addresses(&mut self) -> Vec<usize> {
+    pub(super) fn add_routed_addresses(&mut self, has_route: &RouteProbe) -> Vec<usize> {
         let mut peers = Vec::new();
         for &peer in &self.contacted_peers {
             let mut siblings = Vec::new();
             for replica in &mut self.peers[peer] {
-                let routed =
-                    replica.unrouted_addresses.extract_if(.., |address| is_routed(&self.routes, *address));
+                let routed = replica.unrouted_addresses.extract_if(.., |address| has_route(*address));
                 siblings.extend(
                     Vec::from_iter(routed).into_iter().map(|address| replica.create_sibling(address)),
                 );
@@ -233,7 +211,7 @@ impl Directory {
     }
 
     /// Starts the lookup that `action` needs, and keeps `action` during the first one.
-    pub(super) fn dispatch_action(&mut self, action: Action) -> Dispatch {
+    pub(super) fn dispatch_action(&mut self, action: Action, has_route: &RouteProbe) -> Dispatch {
         let (endpoint, needs_address) = match &action {
             Action::SendDatagram { endpoint, .. } => (*endpoint, true),
             Action::Connect { connection } => (connection.endpoint, true),
@@ -245,13 +223,13 @@ impl Directory {
             return Dispatch::Ready(action);
         };
         if needs_address && !self.lookups.contains_key(&endpoint) {
-            let (resolver, listed, routes) = (resolver.clone(), replica.listed.clone(), self.routes.clone());
+            let (resolver, listed, has_route) = (resolver.clone(), replica.listed.clone(), has_route.clone());
             let is_repeat = replica.lookup_error.is_some();
             let addresses = Box::pin(async move {
                 if is_repeat {
                     sleep(LOOKUP_RETRY_DELAY).await;
                 }
-                resolve_peer(&resolver, &listed, &routes).await
+                resolve_peer(&resolver, &listed, &has_route).await
             });
             self.lookups.insert(endpoint, Lookup { addresses, actions: Vec::new(), is_reported: false });
             replica.has_lookup = true;

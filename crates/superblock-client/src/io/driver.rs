@@ -2,7 +2,7 @@
 
 use std::{
     future::poll_fn,
-    mem,
+    io, mem,
     pin::pin,
     task::{Context, Poll},
     time::Duration,
@@ -14,7 +14,7 @@ use superblock_client_core::sync::{
 };
 use tokio::task::{coop::unconstrained, yield_now};
 
-use super::session::{Event, ReadPass, Session};
+use super::session::{Event, Session};
 
 /// The most datagrams in one pass. It exceeds what the default receive buffers of both sockets hold.
 const DATAGRAM_LIMIT: usize = 4096;
@@ -49,7 +49,7 @@ impl Session {
                 self.connections.clear();
                 // A datagram that has left its socket can still bring a claim.
                 self.events.retain(|event| matches!(event, Event::Datagram(_)));
-                self.read_pass = ReadPass::default();
+                (self.read_pass, self.proxy) = Default::default();
                 self.directory.cancel_lookups();
                 return outcome;
             }
@@ -110,14 +110,14 @@ impl Session {
         context: &mut Context<'_>,
         get_read_limit: impl Fn(ConnectionId) -> usize,
     ) -> Option<Input<'static>> {
-        for peer in self.directory.add_routed_addresses() {
-            let count = self.directory.count_replicas(peer);
-            self.events.push_back(Event::Other(Input::ReplicaCount { peer, count }));
-        }
+        self.check_proxy(context);
+        let interrupted_connections = self.check_routes();
+        self.read_pass.failing_connections =
+            mem::replace(&mut self.read_pass.interrupted_connections, interrupted_connections);
         self.read_pass.remaining_datagram_count = DATAGRAM_LIMIT;
         self.read_pass.connections = self.connections.iter().map(|(id, _)| *id).collect();
         let event = self.continue_pass(context, get_read_limit);
-        let has_backlog = event.is_some();
+        let has_backlog = event.is_some() || !self.read_pass.interrupted_connections.is_empty();
         if let Some(event) = event {
             self.events.push_front(event);
         }
@@ -224,6 +224,10 @@ impl Session {
             Poll::Ready(Err(error)) => {
                 self.contact_log.send_modify(|log| log.record_error(id.endpoint.peer, &error));
                 self.fail_connection(id, &error, error.to_string());
+            }
+            Poll::Pending if self.read_pass.failing_connections.contains(&id) => {
+                let error = io::Error::from(io::ErrorKind::NetworkDown).into();
+                self.fail_connection(id, &error, "the device has lost its route or its address".to_owned());
             }
             Poll::Pending => return false,
         }

@@ -1,9 +1,10 @@
 //! Tells the errors of the device from those of a peer. A failure without an error is left to the verifier's control requests.
 
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, net::IpAddr};
 
 use superblock_client_core::sync::{ConnectionFailure, Endpoint};
 use superblock_net::{dial::is_resource_exhaustion, transport::TransportError};
+use superblock_wire::Host;
 
 /// The machines to which the operating system has accepted a packet. A later denial is the device's failure, as from a
 /// firewall or a lost route. An address or a carrier that is denied from the start counts as unreachable instead.
@@ -29,19 +30,25 @@ impl AcceptedTargets {
             || is_resource_exhaustion(error)
     }
 
-    /// Records the `error` of a connection to `endpoint`, and returns whether it is a local failure. `lacks_route` tells
-    /// a lost route from the same error in an ICMP message.
-    pub(super) fn record_connection_error(
-        &mut self,
-        endpoint: Endpoint,
-        error: &io::Error,
-        lacks_route: bool,
-    ) -> bool {
-        let is_denied = lacks_route || error.kind() == io::ErrorKind::PermissionDenied;
+    /// Records the `error` of a connection to `endpoint`, and returns whether it is a local failure.
+    pub(super) fn record_connection_error(&mut self, endpoint: Endpoint, error: &io::Error) -> bool {
+        let is_denied = error.kind() == io::ErrorKind::PermissionDenied;
         self.connect_endpoints.extend((!is_denied).then_some(endpoint));
         (is_denied && self.connect_endpoints.contains(&endpoint))
-            || (lacks_route && self.datagram_endpoints.contains(&endpoint))
             || error.kind() == io::ErrorKind::NetworkDown
+    }
+}
+
+/// Returns whether `host` is a loopback address, a private one, and of IPv6. A firewall can treat each class differently.
+pub(super) fn classify_host(host: &Host) -> [bool; 3] {
+    let Host::Ip(address) = host else { return [false; 3] };
+    match address.to_canonical() {
+        IpAddr::V4(address) => {
+            [address.is_loopback(), address.is_private() || address.is_link_local(), false]
+        }
+        IpAddr::V6(address) => {
+            [address.is_loopback(), address.is_unique_local() || address.is_unicast_link_local(), true]
+        }
     }
 }
 

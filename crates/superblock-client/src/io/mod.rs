@@ -9,8 +9,8 @@
 //! |---|---|
 //! | `driver`, `portal_probe` | reads the sockets for a machine; looks for a captive portal |
 //! | `session` | owns the sockets, and performs the actions |
-//! | `diagnosis` | why no peer has answered |
-//! | `directory`, `dial`, `socks`, `failures` | addresses, connects, and whose fault an error is |
+//! | `diagnosis`, `proxy_probe` | why no peer has answered; whether the proxy hangs |
+//! | `directory`, `dial`, `socks`, `routes`, `failures` | addresses, connects, and whose fault an error is |
 
 mod diagnosis;
 mod dial;
@@ -18,6 +18,8 @@ mod directory;
 mod driver;
 mod failures;
 mod portal_probe;
+mod proxy_probe;
+mod routes;
 mod session;
 mod socks;
 #[cfg(test)]

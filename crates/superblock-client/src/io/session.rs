@@ -1,7 +1,8 @@
 //! The sockets of one sync, and the actions on them.
 
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, net::SocketAddr, task::Context};
 
+use futures_util::FutureExt;
 use superblock_chain::Consensus;
 use superblock_client_core::{
     Tickets, TrafficBudget,
@@ -19,7 +20,9 @@ use super::{
     diagnosis::{Contact, ContactLog, NetworkMonitor},
     dial,
     directory::{Directory, Dispatch, LookupResult},
-    failures::{AcceptedTargets, classify_error, is_unreachable},
+    failures::{AcceptedTargets, classify_error, classify_host, is_unreachable},
+    proxy_probe::ProxyMonitor,
+    routes::{DEFAULT_ROUTE_ADDRESSES, Route, RouteMonitor},
 };
 use crate::{Environment, Stream, datagram_socket::DatagramSocket, environment::draw_seed};
 
@@ -28,6 +31,11 @@ use crate::{Environment, Stream, datagram_socket::DatagramSocket, environment::d
 pub(super) struct ReadPass {
     pub(super) remaining_datagram_count: usize,
     pub(super) connections: VecDeque<ConnectionId>,
+    /// The connections that have lost their route. The next pass reads what they have received, and then fails them.
+    /// This one cannot: after a suspension, the runtime may not have seen yet that a socket is readable.
+    pub(super) interrupted_connections: Vec<ConnectionId>,
+    /// The `interrupted_connections` of the previous pass.
+    pub(super) failing_connections: Vec<ConnectionId>,
     /// The value of the last [`Input::ReadPass`].
     pub(super) has_backlog: bool,
     /// Whether a due timeout precedes the next pass.
@@ -51,6 +59,10 @@ pub struct Session {
     /// Created by the first datagram.
     pub(super) datagram_socket: Option<Box<dyn DatagramSocket>>,
     pub(super) connections: Vec<(ConnectionId, ClientConnection<Box<dyn Stream>>)>,
+    /// The routes on which the connections depend, as they were at their connects.
+    connection_routes: Vec<(ConnectionId, Route)>,
+    pub(super) routes: RouteMonitor,
+    pub(super) proxy: ProxyMonitor,
     pub(super) accepted: AcceptedTargets,
     pub(super) events: VecDeque<Event>,
     pub(super) read_pass: ReadPass,
@@ -76,15 +88,17 @@ impl Session {
     pub fn new(consensus: &Consensus, peers: &[PeerAddress], environment: Environment) -> Self {
         Self {
             consensus: consensus.clone(),
-            directory: Directory::new(
-                peers,
-                environment.is_direct().then(|| environment.resolver.clone()),
-                environment.route_lookup.clone(),
-            ),
+            directory: Directory::new(peers, environment.is_direct().then(|| environment.resolver.clone())),
+            routes: environment
+                .route_lookup
+                .clone()
+                .map_or_else(RouteMonitor::default, RouteMonitor::with_lookup),
             role_indexes: Default::default(),
             environment,
             datagram_socket: None,
             connections: Vec::new(),
+            connection_routes: Vec::new(),
+            proxy: ProxyMonitor::default(),
             accepted: AcceptedTargets::default(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
@@ -194,7 +208,7 @@ impl Session {
 
     /// An action whose endpoint is being resolved is performed after that.
     pub(crate) fn perform_action(&mut self, action: Action) {
-        let action = match self.directory.dispatch_action(action) {
+        let action = match self.directory.dispatch_action(action, &self.routes.has_route) {
             Dispatch::Ready(action) => action,
             Dispatch::Deferred => return,
             Dispatch::NoAddress(action, cause) => return self.drop_action(action, cause),
@@ -203,6 +217,7 @@ impl Session {
             Action::SendDatagram { endpoint, datagram } => {
                 self.datagram_socket =
                     self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
+                self.record_routes(endpoint);
                 let target = self.directory.get_target(endpoint);
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
                     Some(Ok(())) => {
@@ -212,7 +227,10 @@ impl Session {
                             self.fail_connects(endpoint);
                         }
                     }
-                    Some(Err(error)) if self.accepted.is_datagram_error_local(endpoint, &error) => {
+                    Some(Err(error))
+                        if self.accepted.is_datagram_error_local(endpoint, &error)
+                            || self.is_interrupted(endpoint) =>
+                    {
                         self.accepted.denied_endpoints.insert(endpoint);
                         self.events.push_back(Event::Other(Input::UnsentDatagram(endpoint)))
                     }
@@ -222,6 +240,12 @@ impl Session {
             Action::Connect { connection } => {
                 self.contact_log
                     .send_modify(|log| log.record_contact(connection.endpoint.peer, Contact::Pending));
+                self.connection_routes
+                    .retain(|(id, _)| self.connections.iter().any(|(other, _)| id == other));
+                for address in self.record_routes(connection.endpoint) {
+                    self.connection_routes
+                        .extend(self.routes.find_route(address).map(|route| (connection, route)));
+                }
                 let target = self.directory.get_target(connection.endpoint);
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
                 let stream = dial::open_stream(&self.environment, target, proxy_password);
@@ -239,6 +263,61 @@ impl Session {
         }
     }
 
+    /// Records and returns the addresses without whose routes `endpoint` would be unreachable.
+    fn record_routes(&mut self, endpoint: Endpoint) -> Vec<SocketAddr> {
+        let target = self.directory.get_target(endpoint).to_socket_address();
+        let default_routes = DEFAULT_ROUTE_ADDRESSES.into_iter().filter(|_| self.has_proxy());
+        let addresses = Vec::from_iter(default_routes.chain(self.environment.socks5_proxy).chain(target));
+        addresses.iter().for_each(|address| self.routes.record_address(*address));
+        addresses
+    }
+
+    fn is_interrupted(&self, endpoint: Endpoint) -> bool {
+        self.routes.is_interrupted(self.directory.find_resolved_address(endpoint))
+    }
+
+    /// If a check is due, adds the machines that have gained a route, and returns the interrupted connections.
+    pub(super) fn check_routes(&mut self) -> Vec<ConnectionId> {
+        if !self.routes.start_check(self.environment.clock.get_elapsed_time()) {
+            return Vec::new();
+        }
+        for peer in self.directory.add_routed_addresses(&self.routes.has_route) {
+            let count = self.directory.count_replicas(peer);
+            self.events.push_back(Event::Other(Input::ReplicaCount { peer, count }));
+        }
+        let is_interrupted = |id: &ConnectionId| {
+            let mut routes = self.connection_routes.iter().filter(|(other, _)| id == other);
+            self.is_interrupted(id.endpoint)
+                || routes.any(|(_, route)| self.routes.has_source_changed(*route))
+        };
+        self.connections.iter().map(|(id, _)| *id).filter(is_interrupted).collect()
+    }
+
+    /// Reports the connections whose requests the proxy may hold back. Before the first answer, the call may refuse early.
+    pub(super) fn check_proxy(&mut self, context: &mut Context<'_>) {
+        let is_monitored = self.environment.dialer.is_none() && self.has_answer();
+        let Some(proxy) = self.environment.socks5_proxy.filter(|_| is_monitored) else { return };
+        if self.proxy.poll_hang(context, proxy, self.environment.clock.get_elapsed_time()) {
+            self.events
+                .extend(self.connections.iter().map(|(id, _)| Event::Other(Input::UnsentRequest(*id))));
+        }
+    }
+
+    /// Returns whether a connect to the permitted machine of the address class nearest to `endpoint` is denied too. A firewall
+    /// that denies only new connections lets the open ones answer control requests. The system call reports a denial at once.
+    fn probe_connect_denial(&self, endpoint: Endpoint) -> bool {
+        let classify_endpoint = |endpoint| classify_host(&self.directory.get_target(endpoint).host);
+        let class = classify_endpoint(endpoint);
+        let nearest = self.accepted.connect_endpoints.iter().min_by_key(|other| {
+            let other_class = classify_endpoint(**other);
+            [0, 1, 2].map(|index| class[index] != other_class[index])
+        });
+        nearest.zip(self.proxy_password).is_some_and(|(other, password)| {
+            let probe = dial::open_stream(&self.environment, self.directory.get_target(*other), password);
+            matches!(probe.now_or_never(), Some(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied)
+        })
+    }
+
     fn has_answer(&self) -> bool {
         self.has_received_datagram || self.contact_log.borrow().has_answer
     }
@@ -250,8 +329,10 @@ impl Session {
             && self.has_proxy()
             && is_unreachable(error)
             && error.kind() != io::ErrorKind::HostUnreachable;
-        self.accepted.record_connection_error(endpoint, error, self.directory.lacks_route(endpoint))
+        self.accepted.record_connection_error(endpoint, error)
             || is_proxy_lost
+            || self.is_interrupted(endpoint)
+            || (error.kind() == io::ErrorKind::PermissionDenied && self.probe_connect_denial(endpoint))
     }
 
     pub(super) fn fail_connection(

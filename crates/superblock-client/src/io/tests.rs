@@ -1,4 +1,4 @@
-//! What a session reports when the device loses or gains a route, its proxy fails, or its receive buffer overflows.
+//! What a session reports when the device loses, changes or gains a route, or its receive buffer overflows.
 
 use std::{
     future::{pending, poll_fn},
@@ -16,15 +16,27 @@ use superblock_chain::{Consensus, Parameters};
 use superblock_client_core::sync::{Action, ConnectionFailure, ConnectionId, Endpoint, Input};
 use superblock_wire::{Host, PeerAddress, PublicKey};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, duplex},
     net::{TcpListener, TcpStream, UdpSocket},
 };
 
-use super::{DatagramSocket, Session, directory::Directory, session::Event};
+use super::{DatagramSocket, Session, directory::Directory, routes::RouteMonitor, session::Event};
 use crate::Environment;
 
 const ENDPOINT: Endpoint = Endpoint { peer: 0, replica: 0 };
 const CONNECTION: ConnectionId = ConnectionId { endpoint: ENDPOINT, serial: 1 };
+
+struct UnroutedSocket;
+
+impl DatagramSocket for UnroutedSocket {
+    fn send_datagram(&mut self, _: &PeerAddress, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::NetworkUnreachable.into())
+    }
+
+    fn poll_datagram(&mut self, _: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        Poll::Pending
+    }
+}
 
 /// Returns a session with the peer at `address`, whose connects never complete.
 fn create_session(address: SocketAddr, environment: Environment) -> Session {
@@ -46,39 +58,45 @@ async fn read_inputs(session: &mut Session) -> Vec<Input<'static>> {
 }
 
 #[tokio::test]
-async fn a_missing_route_is_a_local_failure_only_after_an_accepted_datagram() {
+async fn a_lost_route_is_a_local_failure_of_a_pending_connect_and_of_a_datagram() {
     for had_route in [true, false] {
-        let (offline_flag, is_offline) = create_flag();
-        let is_offline = Arc::new(is_offline);
-        let has_route = move || !is_offline();
-        let (socket_route, lookup_route) = (has_route.clone(), has_route);
-        let routes = create_routes(move |_| lookup_route());
-        let mut session =
-            create_resolved_session("[2001:db8::7]", Arc::new(|_| Ok(Vec::new())), routes).await;
-        let send_datagram = move |_: &PeerAddress| {
-            if socket_route() { Ok(()) } else { Err(io::ErrorKind::NetworkUnreachable.into()) }
+        let is_online = Arc::new(AtomicBool::new(had_route));
+        let shared = is_online.clone();
+        let environment = Environment {
+            datagram_socket: Some(Arc::new(|| Box::new(UnroutedSocket))),
+            route_lookup: Some(Arc::new(move |_| shared.load(Relaxed).then_some([10, 0, 0, 1].into()))),
+            ..Environment::default()
         };
-        session.datagram_socket = Some(Box::new(MockSocket(send_datagram)));
-        session.environment.dialer =
-            Some(Arc::new(|_| Box::pin(async { Err(io::ErrorKind::NetworkUnreachable.into()) })));
-        for is_offline in [!had_route, true] {
-            read_inputs(&mut session).await;
-            offline_flag.store(is_offline, Relaxed);
-            session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
-        }
+        let mut session = create_session(([192, 0, 2, 7], 1).into(), environment);
         session.perform_action(Action::Connect { connection: CONNECTION });
+        assert_eq!(read_inputs(&mut session).await, []);
+        is_online.store(false, Relaxed);
+        session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
         match &read_inputs(&mut session).await[..] {
             [
                 Input::UnsentDatagram(ENDPOINT),
                 Input::Disconnect { failure: ConnectionFailure::Local, .. },
             ] if had_route => {}
-            [
-                Input::DatagramError(ENDPOINT),
-                Input::Disconnect { failure: ConnectionFailure::Unreachable, .. },
-            ] if !had_route => {}
+            [Input::DatagramError(ENDPOINT)] if !had_route => {}
             inputs => panic!("had_route {had_route}: {inputs:?}"),
         }
     }
+}
+
+#[test]
+fn a_remaining_route_does_not_hide_a_lost_one() {
+    let [loopback, local, remote, unroutable]: [SocketAddr; 4] =
+        ["127.0.0.1:1", "192.0.2.1:1", "198.51.100.1:1", "[2001:db8::1]:1"].map(|text| text.parse().unwrap());
+    let is_online = Arc::new(AtomicBool::new(true));
+    let shared = is_online.clone();
+    let mut routes = RouteMonitor::new(move |address| {
+        address != unroutable && (address != remote || shared.load(Relaxed))
+    });
+    [loopback, local, remote, unroutable].into_iter().for_each(|address| routes.record_address(address));
+    let list_results = || [local, remote, unroutable].map(|address| routes.is_interrupted(Some(address)));
+    assert_eq!(list_results(), [false; 3]);
+    is_online.store(false, Relaxed);
+    assert_eq!(list_results(), [false, true, true]);
 }
 
 #[tokio::test]
@@ -101,21 +119,57 @@ fn create_flag() -> (Arc<AtomicBool>, impl Fn() -> bool + Send + Sync) {
     (flag.clone(), move || flag.load(Relaxed))
 }
 
-fn create_routes(has_route: impl Fn(SocketAddr) -> bool + Send + Sync + 'static) -> crate::RouteLookup {
-    Arc::new(move |address| has_route(address).then_some([10, 0, 0, 1].into()))
+#[tokio::test]
+async fn a_connection_is_read_before_its_lost_route_fails_it() {
+    let (mut session, (offline_flag, is_offline)) =
+        (create_session(([192, 0, 2, 7], 1).into(), Environment::default()), create_flag());
+    let (client_stream, mut peer_stream) = duplex(4096);
+    let client_stream = std::sync::Mutex::new(Some(client_stream));
+    session.environment.dialer = Some(Arc::new(move |_| {
+        let stream: Box<dyn crate::Stream> = Box::new(client_stream.lock().unwrap().take().unwrap());
+        Box::pin(async { Ok(stream) })
+    }));
+    session.routes = RouteMonitor::new(move |_| !is_offline());
+    session.perform_action(Action::Connect { connection: CONNECTION });
+    session.perform_action(Action::Send { connection: CONNECTION, request: vec![0] });
+    assert_eq!(read_inputs(&mut session).await, [Input::Connected(CONNECTION)]);
+    peer_stream.write_all(&[0]).await.unwrap();
+    offline_flag.store(true, Relaxed);
+    // This makes the check due.
+    std::thread::sleep(Duration::from_millis(110));
+    let inputs = read_inputs(&mut session).await;
+    let is_expected = matches!(
+        inputs[..],
+        [Input::Bytes { byte_count: 1, .. }, Input::Disconnect { failure: ConnectionFailure::Local, .. }]
+    );
+    assert!(is_expected, "{inputs:?}");
+}
+
+#[tokio::test]
+async fn a_changed_source_address_is_a_local_failure_of_a_pending_connect() {
+    let (mut session, (handover_flag, has_handover)) =
+        (create_session(([192, 0, 2, 7], 1).into(), Environment::default()), create_flag());
+    session.routes = RouteMonitor::new(|_| true);
+    session.routes.find_source_address = Box::new(move |_| Some([10, 0, 0, u8::from(has_handover())].into()));
+    session.perform_action(Action::Connect { connection: CONNECTION });
+    assert_eq!(read_inputs(&mut session).await, []);
+    handover_flag.store(true, Relaxed);
+    let inputs = read_inputs(&mut session).await;
+    assert!(
+        matches!(inputs[..], [Input::Disconnect { failure: ConnectionFailure::Local, .. }]),
+        "{inputs:?}"
+    );
+    session.perform_action(Action::Connect { connection: ConnectionId { serial: 2, ..CONNECTION } });
+    assert_eq!(read_inputs(&mut session).await, []);
 }
 
 /// Returns a session that has looked up `host` with `resolver`, and sends no packet.
-async fn create_resolved_session(
-    host: &str,
-    resolver: crate::Resolver,
-    routes: crate::RouteLookup,
-) -> Session {
+async fn create_resolved_session(host: &str, resolver: crate::Resolver, routes: RouteMonitor) -> Session {
     let address = ([192, 0, 2, 7], 1).into();
     let mut session =
         create_session(address, Environment { datagram_socket: None, ..Environment::default() });
     let peer = PeerAddress { host: host.parse().unwrap(), ..session.get_address(ENDPOINT).clone() };
-    session.directory = Directory::new(&[peer], Some(resolver), Some(routes));
+    (session.directory, session.routes) = (Directory::new(&[peer], Some(resolver)), routes);
     session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
     while session.directory.has_pending_lookup() {
         read_inputs(&mut session).await;
@@ -127,11 +181,12 @@ async fn create_resolved_session(
 async fn an_address_that_gains_its_route_after_the_lookup_becomes_a_machine() {
     let addresses: [IpAddr; 2] = ["192.0.2.7", "2001:db8::7"].map(|text| text.parse().unwrap());
     let (ipv4_flag, has_ipv4) = create_flag();
-    let routes = create_routes(move |address| address.is_ipv6() || has_ipv4());
+    let routes = RouteMonitor::new(move |address| address.is_ipv6() || has_ipv4());
     let mut session =
         create_resolved_session("dual.test", Arc::new(move |_| Ok(addresses.into())), routes).await;
     assert_eq!(session.directory.count_replicas(0), 1);
     ipv4_flag.store(true, Relaxed);
+    std::thread::sleep(Duration::from_millis(110));
     assert_eq!(read_inputs(&mut session).await, [Input::ReplicaCount { peer: 0, count: 2 }]);
     assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }).host, Host::Ip(addresses[0]));
 }
@@ -157,7 +212,7 @@ async fn a_host_without_a_routed_address_has_none_until_a_later_lookup_gives_one
         let resolver = Arc::new(move |_: &str| {
             Ok(vec![if has_recovered() { second_answer } else { first_answer }.parse().unwrap()])
         });
-        let routes = create_routes(|address| address.is_ipv6());
+        let routes = RouteMonitor::new(|address| address.is_ipv6());
         let mut session = create_resolved_session(host, resolver, routes).await;
         session.perform_action(Action::Connect { connection: CONNECTION });
         let inputs = read_inputs(&mut session).await;
@@ -175,10 +230,11 @@ async fn a_host_without_a_routed_address_has_none_until_a_later_lookup_gives_one
 #[tokio::test]
 async fn a_listed_ipv6_address_becomes_a_new_machine_when_it_gains_its_route() {
     let (route_flag, has_route) = create_flag();
-    let routes = create_routes(move |_| has_route());
+    let routes = RouteMonitor::new(move |_| has_route());
     let mut session = create_resolved_session("[2001:db8::7]", Arc::new(|_| Ok(Vec::new())), routes).await;
     read_inputs(&mut session).await;
     route_flag.store(true, Relaxed);
+    std::thread::sleep(Duration::from_millis(110));
     assert_eq!(read_inputs(&mut session).await, [Input::ReplicaCount { peer: 0, count: 2 }]);
     assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 1 }), session.get_address(ENDPOINT));
 }
@@ -188,7 +244,7 @@ async fn a_name_or_an_ipv4_address_is_used_once_it_gains_its_route() {
     let address: IpAddr = [192, 0, 2, 7].into();
     for host in ["single.test", "192.0.2.7"] {
         let (route_flag, has_route) = create_flag();
-        let routes = create_routes(move |_| has_route());
+        let routes = RouteMonitor::new(move |_| has_route());
         let mut session = create_resolved_session(host, Arc::new(move |_| Ok(vec![address])), routes).await;
         assert_eq!(session.directory.find_resolved_address(ENDPOINT), None, "{host}");
         route_flag.store(true, Relaxed);
@@ -279,6 +335,16 @@ async fn a_proxy_that_does_not_answer_its_greeting_is_a_local_failure() {
     assert!(matches!(input, Some(Input::Disconnect { failure: ConnectionFailure::Local, .. })), "{input:?}");
 }
 
+#[tokio::test]
+async fn a_request_is_unsent_if_the_proxy_hangs_after_the_connect_request() {
+    let (mut session, proxy) = create_proxy_session().await;
+    let _stream = tokio::select! {
+        stream = accept_connect_request(&proxy) => stream,
+        _ = wait_for_input(&mut session, |_| false) => panic!("the proxy received no CONNECT"),
+    };
+    assert!(wait_for_input(&mut session, |input| *input == Input::UnsentRequest(CONNECTION)).await.is_some());
+}
+
 /// Returns the result of its function for each datagram.
 struct MockSocket<F>(F);
 
@@ -299,4 +365,37 @@ async fn a_full_send_buffer_is_a_local_failure() {
         Some(Box::new(MockSocket(|_: &PeerAddress| Err(io::ErrorKind::WouldBlock.into()))));
     session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
     assert_eq!(read_inputs(&mut session).await, [Input::UnsentDatagram(ENDPOINT)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_denied_first_connect_is_a_local_failure_only_if_a_permitted_machine_is_denied_too() {
+    for denies_all in [true, false] {
+        let peers = ["127.0.0.1:1", "192.168.0.1:2", "192.0.2.1:3", "192.0.2.2:4"].map(|text| {
+            let address: SocketAddr = text.parse().unwrap();
+            PeerAddress::new(PublicKey([address.port() as u8; 32]), address)
+        });
+        let firewall_flag = Arc::new(AtomicBool::new(false));
+        let shared_flag = firewall_flag.clone();
+        // The firewall always permits the loopback address and the private one.
+        let check_permission =
+            move |peer: &PeerAddress| match peer.port == 4 || (peer.port == 3 && shared_flag.load(Relaxed)) {
+                true => Err(io::Error::from(io::ErrorKind::PermissionDenied)),
+                false => Ok(()),
+            };
+        let dialer: crate::Dialer = Arc::new(move |peer| {
+            let result = check_permission(peer).map(|()| Box::new(duplex(1).0) as _);
+            Box::pin(async { result })
+        });
+        let environment = Environment { dialer: Some(dialer), ..Environment::default() };
+        let mut session = Session::new(&Consensus::new(Parameters::default()).unwrap(), &peers, environment);
+        session.routes = RouteMonitor::new(|_| true);
+        let mut inputs = Vec::new();
+        for endpoint in (0..4).map(|peer| Endpoint { peer, replica: 0 }) {
+            firewall_flag.store(denies_all && endpoint.peer == 3, Relaxed);
+            session.perform_action(Action::Connect { connection: ConnectionId { endpoint, ..CONNECTION } });
+            inputs = read_inputs(&mut session).await;
+        }
+        let is_local = matches!(inputs[..], [Input::Disconnect { failure: ConnectionFailure::Local, .. }]);
+        assert_eq!(is_local, denies_all, "{inputs:?}");
+    }
 }

@@ -454,7 +454,8 @@ impl Timeouts {
         }
     }
 
-    fn record_unsent_request(&mut self, id: RequestId) {
+    /// Records that the client's device or proxy has held back the attempt at `id` until now. Its timer starts again.
+    pub fn record_unsent_request(&mut self, id: RequestId) {
         self.update_timer(id, |timer, _| timer.discard_attempt());
     }
 

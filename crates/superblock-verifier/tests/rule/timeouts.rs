@@ -361,3 +361,11 @@ fn a_restarted_request_gets_its_whole_window() {
     timeouts.restart_request(id);
     assert_eq!(timeouts.find_next_expiry(), Some(to_duration(7000)));
 }
+
+#[test]
+fn an_unsent_request_restarts_its_timer() {
+    let mut timeouts = create_timeouts(&[10]);
+    let id = run_request(&mut timeouts, &[FullAttempt, Wait(3000)]);
+    timeouts.record_unsent_request(id);
+    assert_eq!(timeouts.find_next_expiry(), Some(to_duration(6400)));
+}

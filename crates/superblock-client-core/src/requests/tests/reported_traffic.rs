@@ -54,6 +54,17 @@ fn only_the_reply_to_a_control_request_is_refundable() {
 }
 
 #[test]
+fn an_unsent_request_restarts_its_timer() {
+    let mut driver = Driver::new();
+    let id = driver.open_request(MACHINE, None);
+    let connection = driver.send_attempt(id);
+    let first_expiry = driver.timeouts().find_next_expiry().unwrap();
+    driver.advance_clock(500);
+    driver.handle_input(Input::UnsentRequest(connection));
+    assert_eq!(driver.timeouts().find_next_expiry(), Some(first_expiry + to_duration(500)));
+}
+
+#[test]
 fn a_reset_counts_as_corrupt_only_if_its_own_excess_reads_exceed_the_remaining_allowance() {
     let mut driver = Driver::new();
     for (read_count, is_corrupt) in [(60, false), (4, false), (1, true), (0, false)] {

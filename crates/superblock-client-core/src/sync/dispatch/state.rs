@@ -296,7 +296,11 @@ impl SyncState {
             _ => {}
         }
         match input {
-            Input::Datagram(_) | Input::Bytes { .. } | Input::Connected(_) | Input::ReadPass { .. } => {
+            Input::Datagram(_)
+            | Input::Bytes { .. }
+            | Input::Connected(_)
+            | Input::UnsentRequest(_)
+            | Input::ReadPass { .. } => {
                 return summarize(self) != summary;
             }
             Input::ReplicaCount { peer, count } => self.verifier.add_replicas(PeerIndex(peer), count),
