@@ -84,7 +84,7 @@ pub struct Verifier {
     attestation_nonces: Vec<Nonce>,
     /// The nonces of the queries beside and after the sync.
     query_nonces: Vec<RequestNonce>,
-    /// Whether an attested sync has heard its peers only through entries.
+    /// Whether an attested sync has heard its peers only through WebSocket entries.
     lacks_path: bool,
     defers_datagrams: bool,
     overload_deadline: Duration,
@@ -735,17 +735,17 @@ impl Verifier {
         self.stall_claims();
     }
 
-    /// While only entries answer, the client may have no path to any peer. No window closes then, so after its time the floor replaces it.
+    /// While only WebSocket entries answer, the client may have no path to any peer. No window closes then, so after its time the floor replaces it.
     fn mark_unreachable_machines(&mut self) {
         let lacks_path =
-            self.evidence.is_attested() && self.has_answer() && !self.timeouts.has_control_answer();
+            self.evidence.is_attested() && self.has_answer() && !self.timeouts.has_direct_answer();
         if std::mem::replace(&mut self.lacks_path, lacks_path) && !lacks_path {
             self.evidence.peers.iter_mut().for_each(|peer| peer.addressless_replicas.clear());
         }
         for (id, RequestState { endpoint, .. }) in
             self.requests.iter().filter(|(_, request)| lacks_path && request.ends_window)
         {
-            if self.timeouts.estimate_expiry(*id).is_some_and(|time| time <= self.timeouts.clock().now()) {
+            if self.timeouts.has_completed_attempt(*id) {
                 self.evidence.peers[endpoint.peer].addressless_replicas.insert(endpoint.replica);
             }
         }

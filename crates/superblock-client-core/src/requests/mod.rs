@@ -533,6 +533,9 @@ impl RequestTable {
         carrier: Carrier,
         stamp: SendStamp,
     ) {
+        if self.is_websocket(endpoint) {
+            return;
+        }
         for id in timeouts.record_control(endpoint, carrier, stamp) {
             self.close_connection(timeouts, id);
         }

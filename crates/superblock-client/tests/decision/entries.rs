@@ -188,3 +188,19 @@ fn a_hostile_websocket_entry_causes_no_wrong_tip_and_an_honest_one_replaces_it()
         }
     }
 }
+
+/// The entry, the monitors and 7 peers are on a fork, and those peers answer only the entry's first relay.
+#[test]
+fn an_outage_after_a_direct_entry_has_answered_lets_no_floor_replace_a_window() {
+    let (hostile, outage) = (SimulatedPeer::from_prover(&LIGHTER), to_duration(500)..to_duration(8000));
+    let mut peers = vec![hostile.clone().add_partition(to_duration(400)..FOREVER); 7];
+    let honest = SimulatedPeer::from_prover(&HONEST).add_partition(outage.clone());
+    peers.push(SimulatedPeer { round_trip: to_duration(1200), ..honest });
+    let mut setup = SyncSetup::new(&HONEST, peers).with_monitors(&LIGHTER);
+    setup.monitors.iter_mut().for_each(|monitor| monitor.is_compromised = true);
+    setup
+        .entries
+        .push(SimulatedPeer { relay_fault: RelayFault::OmitOtherTips, ..hostile.add_partition(outage) });
+    let record = setup.run_sync();
+    assert_ne!(record.outcome.result.map(|chain| chain.tip()), Ok(LIGHTER.tip()));
+}

@@ -185,6 +185,8 @@ pub struct Timeouts {
     transmission_count: u64,
     /// By carrier, whether a peer has answered.
     has_answers: [bool; 2],
+    /// Whether any node has answered by UDP or TCP.
+    has_direct_answer: bool,
     has_had_outage: bool,
 }
 
@@ -295,12 +297,18 @@ impl Timeouts {
         SendStamp { sequence_number: self.transmission_count - 1, time: self.clock.now() }
     }
 
-    /// Returns whether a peer has answered directly.
-    pub(crate) fn has_control_answer(&self) -> bool {
-        self.has_answers.contains(&true)
+    /// Returns whether any node has answered by UDP or TCP.
+    pub(crate) fn has_direct_answer(&self) -> bool {
+        self.has_direct_answer
     }
 
-    /// Records that `endpoint` has answered the transmission with `stamp` by `carrier`.
+    /// Returns whether the full attempt at `id` has lasted its time, whether or not control requests were answered.
+    pub(crate) fn has_completed_attempt(&self, id: RequestId) -> bool {
+        self.estimate_expiry(id)
+            .is_some_and(|time| time <= self.clock.now() && self.timers[&id].is_attempted_until(time))
+    }
+
+    /// Records that `endpoint` has answered the transmission with `stamp` by `carrier`, and not by WebSocket.
     ///
     /// Returns the requests that start again because this ends an outage. The caller must close their connections, whose packets
     /// the kernel now repeats too rarely.
@@ -310,6 +318,7 @@ impl Timeouts {
         carrier: Carrier,
         stamp: SendStamp,
     ) -> Vec<RequestId> {
+        self.has_direct_answer = true;
         if endpoint.peer >= self.peer_count {
             return Vec::new();
         }
