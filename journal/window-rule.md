@@ -44,10 +44,11 @@ One busy node suffices for it, because the idle side of a fork hides the load: t
 ## What stays
 
 - The link clock, because the scheduler runs on it. The read passes, because a control by datagram says nothing about an unread connection.
-- The proxy's errors and its probe, and the probe after a denied first connect: open connections answer controls while no new one can be opened.
+- The proxy's errors and its probe: open connections answer controls while no new one can be opened.
 - The check of routes and of the local address: a control over IPv4 or on a new connection says nothing about a pending connect over IPv6 or from the old address.
-  Deleting these three was tried, and reopened wrong tips. Controls for each address family cannot replace them, because the only IPv6 peer may be dead.
-- An address that is denied from the start counts as dead. Otherwise a list with IPv6 addresses would stop each phone that lacks IPv6.
+  Deleting both was tried, and reopened wrong tips. Controls for each address family cannot replace them, because the only IPv6 peer may be dead.
+- An address class that is denied from the start counts as dead. Otherwise a list with IPv6 addresses would stop each phone that lacks IPv6.
+  A single denied machine never times out. Its first packet follows the hello, so the denial may be new: counting it let a fork win in 8 of 53 blocks of 1 to 3 s.
 - The diagnosis and the probe for portals, which only explain a refusal.
 
 ## The overloaded honest peer

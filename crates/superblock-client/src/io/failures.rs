@@ -7,7 +7,7 @@ use superblock_net::{dial::is_resource_exhaustion, transport::TransportError};
 use superblock_wire::Host;
 
 /// The machines to which the operating system has accepted a packet. A later denial is the device's failure, as from a
-/// firewall or a lost route. An address or a carrier that is denied from the start counts as unreachable instead.
+/// firewall or a lost route. An address class or a carrier that is denied from the start counts as unreachable instead.
 #[derive(Default)]
 pub(super) struct AcceptedTargets {
     pub(super) datagram_endpoints: BTreeSet<Endpoint>,

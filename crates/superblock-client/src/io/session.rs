@@ -1,8 +1,12 @@
 //! The sockets of one sync, and the actions on them.
 
-use std::{collections::VecDeque, io, net::SocketAddr, task::Context};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    net::SocketAddr,
+    task::Context,
+};
 
-use futures_util::FutureExt;
 use superblock_chain::Consensus;
 use superblock_client_core::{
     Tickets, TrafficBudget,
@@ -229,6 +233,7 @@ impl Session {
                     }
                     Some(Err(error))
                         if self.accepted.is_datagram_error_local(endpoint, &error)
+                            || self.is_new_denial(endpoint, &error, &self.accepted.datagram_endpoints)
                             || self.is_interrupted(endpoint) =>
                     {
                         self.accepted.denied_endpoints.insert(endpoint);
@@ -303,19 +308,20 @@ impl Session {
         }
     }
 
-    /// Returns whether a connect to the permitted machine of the address class nearest to `endpoint` is denied too. A firewall
-    /// that denies only new connections lets the open ones answer control requests. The system call reports a denial at once.
-    fn probe_connect_denial(&self, endpoint: Endpoint) -> bool {
+    /// Returns whether `error` denies a packet to `endpoint` although the same carrier has reached `accepted_endpoints` of its
+    /// address class. That denial may have begun during the sync. A WebSocket entry shows nothing: a firewall can permit only its port.
+    fn is_new_denial(
+        &self,
+        endpoint: Endpoint,
+        error: &io::Error,
+        accepted_endpoints: &BTreeSet<Endpoint>,
+    ) -> bool {
         let classify_endpoint = |endpoint| classify_host(&self.directory.get_target(endpoint).host);
-        let class = classify_endpoint(endpoint);
-        let nearest = self.accepted.connect_endpoints.iter().min_by_key(|other| {
-            let other_class = classify_endpoint(**other);
-            [0, 1, 2].map(|index| class[index] != other_class[index])
-        });
-        nearest.zip(self.proxy_password).is_some_and(|(other, password)| {
-            let probe = dial::open_stream(&self.environment, self.directory.get_target(*other), password);
-            matches!(probe.now_or_never(), Some(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied)
-        })
+        error.kind() == io::ErrorKind::PermissionDenied
+            && accepted_endpoints.iter().any(|other| {
+                self.directory.find_websocket(*other).is_none()
+                    && classify_endpoint(*other) == classify_endpoint(endpoint)
+            })
     }
 
     fn has_answer(&self) -> bool {
@@ -332,7 +338,7 @@ impl Session {
         self.accepted.record_connection_error(endpoint, error)
             || is_proxy_lost
             || self.is_interrupted(endpoint)
-            || (error.kind() == io::ErrorKind::PermissionDenied && self.probe_connect_denial(endpoint))
+            || self.is_new_denial(endpoint, error, &self.accepted.connect_endpoints)
     }
 
     pub(super) fn fail_connection(

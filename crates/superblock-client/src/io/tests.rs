@@ -368,34 +368,38 @@ async fn a_full_send_buffer_is_a_local_failure() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_denied_first_connect_is_a_local_failure_only_if_a_permitted_machine_is_denied_too() {
-    for denies_all in [true, false] {
+async fn a_denied_first_packet_is_a_local_failure_only_if_its_address_class_was_permitted() {
+    for (uses_datagrams, is_class_permitted) in [(true, true), (true, false), (false, true), (false, false)] {
         let peers = ["127.0.0.1:1", "192.168.0.1:2", "192.0.2.1:3", "192.0.2.2:4"].map(|text| {
             let address: SocketAddr = text.parse().unwrap();
             PeerAddress::new(PublicKey([address.port() as u8; 32]), address)
         });
-        let firewall_flag = Arc::new(AtomicBool::new(false));
-        let shared_flag = firewall_flag.clone();
         // The firewall always permits the loopback address and the private one.
         let check_permission =
-            move |peer: &PeerAddress| match peer.port == 4 || (peer.port == 3 && shared_flag.load(Relaxed)) {
+            move |peer: &PeerAddress| match peer.port == 4 || (peer.port == 3 && !is_class_permitted) {
                 true => Err(io::Error::from(io::ErrorKind::PermissionDenied)),
                 false => Ok(()),
             };
+        let socket: Box<dyn DatagramSocket> = Box::new(MockSocket(check_permission));
         let dialer: crate::Dialer = Arc::new(move |peer| {
             let result = check_permission(peer).map(|()| Box::new(duplex(1).0) as _);
             Box::pin(async { result })
         });
         let environment = Environment { dialer: Some(dialer), ..Environment::default() };
         let mut session = Session::new(&Consensus::new(Parameters::default()).unwrap(), &peers, environment);
-        session.routes = RouteMonitor::new(|_| true);
+        (session.datagram_socket, session.routes) = (Some(socket), RouteMonitor::new(|_| true));
         let mut inputs = Vec::new();
         for endpoint in (0..4).map(|peer| Endpoint { peer, replica: 0 }) {
-            firewall_flag.store(denies_all && endpoint.peer == 3, Relaxed);
-            session.perform_action(Action::Connect { connection: ConnectionId { endpoint, ..CONNECTION } });
+            session.perform_action(match uses_datagrams {
+                true => Action::SendDatagram { endpoint, datagram: vec![0] },
+                false => Action::Connect { connection: ConnectionId { endpoint, ..CONNECTION } },
+            });
             inputs = read_inputs(&mut session).await;
         }
-        let is_local = matches!(inputs[..], [Input::Disconnect { failure: ConnectionFailure::Local, .. }]);
-        assert_eq!(is_local, denies_all, "{inputs:?}");
+        let is_local = matches!(
+            inputs[..],
+            [Input::UnsentDatagram(_) | Input::Disconnect { failure: ConnectionFailure::Local, .. }]
+        );
+        assert_eq!(is_local, is_class_permitted, "uses_datagrams {uses_datagrams}: {inputs:?}");
     }
 }
