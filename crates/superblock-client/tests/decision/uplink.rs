@@ -198,7 +198,7 @@ fn stale_connections_do_not_keep_a_dead_peer_from_timing_out() {
     assert_adopts_honest_tip(&setup.run_sync());
 }
 
-/// Hostile peers that report a load make the client hold back its full attempt.
+/// Hostile peers that report a load make the client hold back its full attempt. That wait exists only without a quorum.
 #[test]
 fn a_late_attempt_does_not_shorten_the_wait_for_an_overloaded_honest_peer() {
     let honest = SimulatedPeer {
@@ -213,10 +213,11 @@ fn a_late_attempt_does_not_shorten_the_wait_for_an_overloaded_honest_peer() {
         },
     );
     for seed in 0..10 {
-        let setup = SyncSetup {
+        let mut setup = SyncSetup {
             seed,
             ..create_setup(&HONEST, [vec![honest.clone()], vec![hostile.clone(); 7]].concat())
         };
+        setup.options.supporter_count = None;
         assert_ne!(
             setup.run_sync().outcome.result.map(|chain| chain.tip()),
             Ok(LIGHTER.tip()),

@@ -293,11 +293,14 @@ impl SyncState {
         self.list_machines(peer).all(|endpoint| self.get_machine(endpoint).is_slow)
     }
 
-    fn has_overdue_round(&self, peer: PeerIndex) -> bool {
-        self.list_requests().any(|(_, entry, purpose)| {
-            entry.endpoint.peer == peer.0
-                && matches!(purpose, Purpose::Round { .. })
-                && self.is_overdue(entry, purpose)
+    /// Returns the times at which the open rounds of a slow `peer` cease to be prompt. Each starts with a connect, so it gets
+    /// one hedge delay more.
+    fn list_prompt_deadlines(&self, peer: PeerIndex) -> impl Iterator<Item = Duration> {
+        let rounds = self.list_requests().filter(move |(_, entry, purpose)| {
+            entry.endpoint.peer == peer.0 && matches!(purpose, Purpose::Round { .. })
+        });
+        rounds.filter_map(|(_, entry, purpose)| {
+            Some(self.find_overdue_time(entry, purpose)?.saturating_add(self.get_hedge_delay()))
         })
     }
 
@@ -309,7 +312,9 @@ impl SyncState {
             ClaimState::Standing if self.has_lasting_wait(claim) => Service::Stalled,
             ClaimState::Standing => Service::Slow,
             // A late claim that has lost its timeouts is still examined for as long as it is served promptly.
-            _ if !self.evidence().has_expired(claim) && !self.has_overdue_round(claim.peer) => {
+            _ if !self.evidence().has_expired(claim)
+                && self.list_prompt_deadlines(claim.peer).all(|time| self.now() < time) =>
+            {
                 Service::Prompt
             }
             ClaimState::Stalled { .. } => Service::Stalled,
@@ -373,8 +378,14 @@ impl SyncState {
             self.find_overdue_time(entry, purpose)
                 .filter(|time| *time > self.now() || !self.get_machine(entry.endpoint).is_overdue)
         });
-        let window_ends = self.list_usual_window_ends().filter(|time| *time > self.now());
-        times.chain(window_ends).chain(self.verifier.find_next_expiry()).min().unwrap_or(Duration::MAX)
+        let late_claims = self
+            .evidence()
+            .claims()
+            .iter()
+            .filter(|claim| claim.state != ClaimState::Standing && !self.evidence().has_expired(claim));
+        let deadlines = late_claims.flat_map(|claim| self.list_prompt_deadlines(claim.peer));
+        let end_times = self.list_usual_window_ends().chain(deadlines).filter(|time| *time > self.now());
+        times.chain(end_times).chain(self.verifier.find_next_expiry()).min().unwrap_or(Duration::MAX)
     }
 
     /// Records the delays of the open requests.
