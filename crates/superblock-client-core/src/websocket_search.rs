@@ -54,6 +54,8 @@ pub(crate) struct WebSocketSearch {
     hello_count: u32,
     failure_count: usize,
     sent_at: Duration,
+    /// The further peers that get a hello over TCP with the first one by WebSocket.
+    peer_hello_count: usize,
 }
 
 impl WebSocketSearch {
@@ -75,7 +77,13 @@ impl WebSocketSearch {
             hello_count: 0,
             failure_count: 0,
             sent_at: Duration::ZERO,
+            peer_hello_count: 0,
         }
+    }
+
+    /// Greets further peers with the first entry. Otherwise two dead peers would leave a send to an entry, which can drop it.
+    pub(crate) fn with_peer_hellos(self) -> Self {
+        Self { peer_hello_count: MACHINE_LIMIT, ..self }
     }
 
     /// Returns the list for the [`EntrySearch`], which is empty if its machines cannot be attempted.
@@ -176,6 +184,9 @@ impl WebSocketSearch {
         if self.usage == WebSocketUse::Preferred && self.hello_count == 0 {
             endpoints.extend(search.list_candidates(2, |_| true).pop());
         }
+        let peer_count = std::mem::take(&mut self.peer_hello_count);
+        endpoints =
+            [search.list_candidates(peer_count, |peer| !endpoints.contains(&peer)), endpoints].concat();
         (self.hello_count, self.sent_at) = (self.hello_count + 1, protocol.timeouts_mut().clock().now());
         scheduler.wake_at(self.sent_at + HELLO_INTERVAL);
         for endpoint in endpoints {

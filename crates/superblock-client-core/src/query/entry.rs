@@ -31,7 +31,8 @@ impl EntryStep {
     /// The handler contacts the peers in the same `order`, so that it can use the entry's connection.
     pub(super) fn new(exchanges: &mut Exchanges, order: Vec<usize>) -> Self {
         let (setup, generator) = (&exchanges.setup, &mut exchanges.generator);
-        let websockets = WebSocketSearch::new(&exchanges.requests.table, setup.websocket_use, generator);
+        let websockets = WebSocketSearch::new(&exchanges.requests.table, setup.websocket_use, generator)
+            .with_peer_hellos();
         let mut peers = setup.candidates.clone();
         peers.drain(setup.websocket_entries.clone());
         let (list, uses_datagrams) = (CandidateList::from(peers), setup.transport == Transport::Datagrams);

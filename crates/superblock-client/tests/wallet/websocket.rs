@@ -153,3 +153,16 @@ async fn endless_frames_without_data_end_the_connection() {
         assert!(error.to_string().contains("carry no data"), "{error}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn send_reaches_the_peers_although_the_entry_has_answered_first() {
+    let firewall = Firewall::new(0);
+    let client = firewall.open_client();
+    let (report, ()) = tokio::join!(client.send(b"a", TIMEOUT), async {
+        // The first hellos get no answer, and the WebSocket's follows at 900 ms.
+        tokio::time::sleep(Duration::from_millis(899)).await;
+        firewall.is_closed.store(false, Relaxed);
+    });
+    let report = report.unwrap();
+    assert!(report.accepted_peer_count > PEER_COUNT / 2, "{report:?}");
+}
