@@ -40,6 +40,8 @@ One busy node suffices for it, because the idle side of a fork hides the load: t
 - The expiry time moved with each repeated datagram once the attempt was complete. On a link with 1 s of delay, no control was ever late enough.
 - Controls are claims, so asking the first peers gave hostile ones more false claims and exhausted the header budget. The claimants of the most common tip are now asked first.
 - A denied datagram reset the series of controls, so a connect from before a firewall's block was never replaced.
+- The floor replaced the windows while no *peer* had answered directly. That is the normal state with a listed entry, so an outage after its relay let compromised monitors
+  adopt a fork at 4.65 s. It now applies only while no node has answered by UDP or TCP, and after a full attempt.
 
 ## What stays
 

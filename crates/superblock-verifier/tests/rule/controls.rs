@@ -347,3 +347,16 @@ fn on_a_loaded_network_one_control_request_near_the_end_closes_a_window() {
         assert_eq!(is_closed_at(&mut driver, 4000), !is_restarted);
     }
 }
+
+#[test]
+fn the_floor_replaces_no_window_without_a_full_attempt() {
+    let honest = Peer::new(&build_honest(TIP_HEIGHT));
+    let mut driver = create_driver(vec![honest.clone(); 2], 3);
+    (0..2).for_each(|_| _ = driver.verifier.draw_peer());
+    add_attestations(&mut driver, 0..3, &build_attestation(&honest));
+    send_signed_claim(&mut driver, to_endpoint(0), ClaimKind::First, &honest);
+    let id = driver.verifier.open_claim_request(to_endpoint(1), ClaimKind::First);
+    (0..3).for_each(|_| driver.verifier.timeouts_mut().record_datagram(id));
+    expire_requests(&mut driver, 9000);
+    assert!(!driver.evidence().lacks_address(to_endpoint(1)));
+}
