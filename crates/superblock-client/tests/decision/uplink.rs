@@ -213,11 +213,11 @@ fn a_late_attempt_does_not_shorten_the_wait_for_an_overloaded_honest_peer() {
         },
     );
     for seed in 0..10 {
-        let mut setup = SyncSetup {
+        let setup = SyncSetup {
             seed,
-            ..create_setup(&HONEST, [vec![honest.clone()], vec![hostile.clone(); 7]].concat())
+            ..SyncSetup::new(&HONEST, [vec![honest.clone()], vec![hostile.clone(); 7]].concat())
+                .with_supporter_count(None)
         };
-        setup.options.supporter_count = None;
         assert_ne!(
             setup.run_sync().outcome.result.map(|chain| chain.tip()),
             Ok(LIGHTER.tip()),
