@@ -26,9 +26,11 @@ pub(super) fn draw_proxy_password() -> u128 {
     create_generator().random()
 }
 
+/// A `resolved_address` gets no further lookup: the query for a NAT64 prefix would count as a pending connect.
 pub(super) fn open_stream(
     environment: &Environment,
     peer: &PeerAddress,
+    resolved_address: Option<SocketAddr>,
     proxy_password: u128,
 ) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
     if let Some(dialer) = &environment.dialer {
@@ -36,7 +38,11 @@ pub(super) fn open_stream(
     }
     let (environment, peer) = (environment.clone(), peer.clone());
     Box::pin(async move {
-        Ok(Box::new(connect_to_peer(&environment, &peer, proxy_password).await?) as Box<dyn Stream>)
+        let stream = match resolved_address {
+            Some(address) => connect_first(&[address], configure_socket).await?,
+            None => connect_to_peer(&environment, &peer, proxy_password).await?,
+        };
+        Ok(Box::new(stream) as Box<dyn Stream>)
     })
 }
 

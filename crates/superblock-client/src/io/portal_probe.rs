@@ -38,7 +38,7 @@ impl Session {
                 }
                 let request_claim = async {
                     let stream =
-                        dial::open_stream(&environment, address, dial::draw_proxy_password()).await?;
+                        dial::open_stream(&environment, address, None, dial::draw_proxy_password()).await?;
                     let request = encode(&Request::Claim);
                     transport::connect(
                         stream,

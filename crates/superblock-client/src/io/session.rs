@@ -253,7 +253,8 @@ impl Session {
                 }
                 let target = self.directory.get_target(connection.endpoint);
                 let proxy_password = *self.proxy_password.get_or_insert_with(dial::draw_proxy_password);
-                let stream = dial::open_stream(&self.environment, target, proxy_password);
+                let address = self.directory.find_resolved_address(connection.endpoint);
+                let stream = dial::open_stream(&self.environment, target, address, proxy_password);
                 let stream = dial::add_websocket(stream, self.directory.find_websocket(connection.endpoint));
                 let (genesis_hash, counter) = (self.consensus.genesis().hash, self.stream_counter.clone());
                 self.connections

@@ -403,3 +403,17 @@ async fn a_denied_first_packet_is_a_local_failure_only_if_its_address_class_was_
         assert_eq!(is_local, is_class_permitted, "uses_datagrams {uses_datagrams}: {inputs:?}");
     }
 }
+
+#[tokio::test]
+async fn a_connect_to_a_resolved_address_makes_no_lookup() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let peer =
+        PeerAddress { host: "peer.test".parse().unwrap(), ..PeerAddress::new(PublicKey([1; 32]), address) };
+    let resolver: crate::Resolver = Arc::new(|_| Err(io::ErrorKind::NotFound.into()));
+    let environment = Environment { resolver, ..Environment::default() };
+    for resolved_address in [Some(address), None] {
+        let result = super::dial::open_stream(&environment, &peer, resolved_address, 0).await;
+        assert_eq!(result.is_ok(), resolved_address.is_some());
+    }
+}
