@@ -148,7 +148,6 @@ fn lighter_claims_that_stall_delay_a_sync_by_at_most_20_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "T67: ")]
 fn no_datagram_fault_causes_a_refusal() {
     assert_bounded_delays(DatagramFault::value_variants().iter().flat_map(|&fault| {
         [
