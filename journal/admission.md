@@ -161,14 +161,15 @@ The first three rows together made that plain overload worse (92%, then 68%), un
 
 | case | verified | goodput over the drain |
 |---|---|---|
-| fork, 2 times | 80%, 75%; the others `overloaded`, 14% and 59% of them within 2 s | 102/s, 98/s |
-| hostile entries, 2 times | 100% | 356/s |
+| fork, 2 times | 80%, 75%, 84%; the others `overloaded`, 14%, 59% and 18% of them within 2 s | 102/s, 98/s, 106/s, at a capacity of 110/s |
+| hostile entries, 2 times | 100%, 100% | 356/s, 452/s |
 | a fifth on 0.4.0, 2 times | 100% | 262/s |
 | the same, 3 times | 4%; 99% with the earlier load reports of [scheduler](scheduler.md) | 19/s; 227/s |
 | 20 peers and monitors, 2 times | 99.8% | 145/s |
 | 5 times, before those earlier reports: fork, hostile entries, monitors | **9%, 33%, 1%** | 25/s, 99/s, 10/s |
+| the same, with them | **8%, 9%, 0.1%** | 20/s, 27/s, 0/s |
 
-`collapse_under_fork` ended at 0% without the smaller replies, and at 97% and 99% with them. A slower rise of the loss baseline and of the rate gave 80%, and was not kept.
+`collapse_under_fork` ended at 0% without the smaller replies, and at 97%, 99% and 100% with them. A slower rise of the loss baseline and of the rate gave 80%, and was not kept.
 
 **Limit.** A phone cannot check its first entry's "idle". With 35% hostile entries that costs the honest peers 4.7 packets for each phone instead of 1.3, which fills the tunnel at about 4.5 times the capacity.
 Taking all claims by relay would end that, at a relay's delay on an idle network. Listed entries and `direct_peer_count` 1 do so.
