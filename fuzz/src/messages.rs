@@ -9,7 +9,8 @@ use superblock_node::peer::{protocol::Message, respond_from_chain};
 use superblock_wire::{
     KeyPair, Request, Response, StreamResponder, TipSource,
     datagram::{
-        AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, DatagramResponder, LARGE_DATAGRAM_SIZE, MAXIMUM_BUNDLE_LENGTH, extend_bundle, split_bundle,
+        AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, DatagramResponder, LARGE_DATAGRAM_SIZE,
+        MAXIMUM_BUNDLE_LENGTH, extend_bundle, split_bundle,
     },
     decode, encode,
 };
@@ -68,8 +69,11 @@ pub(crate) fn respond_to_datagram(source: &dyn TipSource, datagram: &[u8]) -> Ve
 /// Sends `bytes` to a node as a request, and to a client as a reply.
 pub fn check_datagram(bytes: &[u8]) {
     let requests = Vec::from_iter(split_bundle(bytes));
-    if let [first, others @ ..] = &requests[..] && !others.is_empty() {
-        let bundle = others.iter().try_fold(first.to_vec(), |packet, request| extend_bundle(&packet, request));
+    if let [first, others @ ..] = &requests[..]
+        && !others.is_empty()
+    {
+        let bundle =
+            others.iter().try_fold(first.to_vec(), |packet, request| extend_bundle(&packet, request));
         assert!(bundle.is_none_or(|bundle| split_bundle(&bundle).eq(requests.iter().copied())));
         assert!(requests.len() <= MAXIMUM_BUNDLE_LENGTH);
         return requests.into_iter().for_each(check_datagram);
