@@ -48,3 +48,51 @@ All provers finished between 101 and 106 s, so no machine made a tail. They were
 - **From 65 s the provers were 35 to 70% idle.** The calendar had been booked at the collapsed rate, with waits of 100 s. The last phones were last because of their tickets.
 
 The model on one machine had shown neither cause, because there a node's own time is never the limit.
+
+## The changes between the tables
+
+Each row is another set of machines, and their speeds differ: the drain ranged from 43,000 to 52,000 a second without monitors. All runs offer 100,000 phones a second.
+
+| build | monitors | result |
+|---|---|---|
+| hellos get 5/7 of the time; [load reports](scheduler.md); [booking at the peak rate](admission.md) | 0 | 100% verified, p99 49 s. Some of the 40 generators lagged, which smoothed the start. |
+| the same, with 60 generators | 3 | 3%. It collapsed from the cold start, before a planned power loss. |
+| for 8 s: further hellos postponed once a report shows a load; or new phones with one hello per hedge and a later connect; or both; or neither | 3 | 3.2%, 3.0%, 5.2%, 2.3% |
+| for 8 s: further hellos always postponed, with those new phones | 0 | 100%, p99 32 s |
+| nodes report a load from their first deferral | 3 | 99.5%, p99 73 s |
+| the same, but the surge meets nodes that are just starting | 3 | 20% |
+
+The first three changes were not measured apart. Commit 9dcb1aa2 has the postponed hellos. We had guessed that the reports only lagged. In fact a node sent none during its ramp, so a postponement that needed one did nothing.
+
+## Second table: e581cce2 with f0aca080
+
+This build also has [fewer packets](packets.md), and lacks the [window rule](window-rule.md) and the last backoff. There were 72 generators, whose lag was mostly 0.01 s.
+These provers handled 19,800 packets a second while 11% idle. At 11.5 packets a sync, **their limit is about 52 s**. A small packet costs about twice as much as one in a batch of proof data.
+
+**Two million phones in 20 s: 99.986% verified, with a median of 27 s and a p99 of 67 s.** The target is 45 s. We restarted the nodes at 85 s by mistake, which may have caused the 273 refusals and the times after it.
+
+| phase | 50% by s | 90% by s | last by s | typical sync s | slowest 1% s |
+|---|---|---|---|---|---|
+| lag | 10.1 | 18.1 | 20.5 | 0.01 | 0.00 |
+| queue | 37.7 | 57.9 | 92.4 | 26.0 | 70.8 |
+| claims | 38.2 | 58.5 | 106.4 | 0.50 | 1.75 |
+| data | 38.4 | 58.6 | 106.4 | 0.15 | 0.11 |
+
+| until 90%, in % of the CPU time | computing | own system calls | tunnel | taken by the host | disk | idle | packets/s in, out |
+|---|---|---|---|---|---|---|---|
+| 20 provers | 9.2 | 7.1 | 48 | 22 | 0 | 14 | 6,100, 12,100 |
+| 72 generators | 32 | 6 | 7 | 13 | 0 | 43 | 3,300, 1,600 |
+
+**The tail is now the slow machines.** Half of the provers had finished at 62 s, 90% at 71 s, and the last at 84 s. The last two were the slowest, and a phone stays with its first ticket unless another wait is far shorter.
+From 60 s the provers were over half idle. Moving phones by the load reports would gain up to 20 s. Waits are also too long at first: 18 s after 5 s, when the backlog was 11 s of the later rate.
+
+`superblock check` found no wrong tip. It first reported 25,531 claims of an unsaved block, which was in the logs of the restarted nodes. With those logs, it reports only the disks that the restart had replaced.
+
+| further runs of this build | result |
+|---|---|
+| 3 monitors, and two provers lose power 10 s into the surge | **12.7% verified**, no wrong tip, and 43,306 proofs unchecked. Hellos went unanswered within 5 s, and the collapse lasted until the phones' deadlines. |
+| 60 one-core entries and 3 monitors, 100,000/s for 15 s | 100% verified at 72,000 to 81,000/s, **p99 8.5 s**. The generators were 91% busy and lagged, so this is no capacity. The peers got 4% of the syncs, and were 43% idle. |
+| 7 peers serve the fork, on each generator's loopback; 10,000/s for 12 s | 99.0% verified at **4,500/s**. Release 0.4.0 verified 7,000/s, with a p99 of 2.6 s. Some generators started 9 s late. |
+
+**What stands in the way.** The first hellos and their replies take about half of a prover, so any event that doubles them starts a collapse. A silent phone repeats its hello after 0.6 s, and a new one sends 2 and then 4, and connects.
+Under a fork, a prover's own computing doubles to 19%, which we have not profiled.
