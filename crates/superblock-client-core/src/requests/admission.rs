@@ -227,10 +227,16 @@ impl RequestTable {
 
     /// Makes `id`, which has been answered with a ticket, an unsent request.
     pub(super) fn defer_request(&mut self, timeouts: &mut Timeouts, id: RequestId) {
+        self.restart_request(timeouts, id);
+        self.entries.entry(id).and_modify(|entry| entry.is_deferred |= !entry.has_partial_body());
+    }
+
+    /// Makes `id` an unsent request, and discards the time that it has counted.
+    pub(crate) fn restart_request(&mut self, timeouts: &mut Timeouts, id: RequestId) {
         self.close_connection(timeouts, id);
         if let Some(entry) = self.entries.get_mut(&id).filter(|entry| !entry.has_partial_body()) {
             (entry.flight_count, entry.first_attempt_at, entry.progress_at) = (0, None, None);
-            (entry.failed_attempt_count, entry.is_unreachable, entry.is_deferred) = (0, false, true);
+            (entry.failed_attempt_count, entry.is_unreachable) = (0, false);
             (entry.has_sent_part, entry.resent_at) = (false, None);
         }
         timeouts.restart_request(id);

@@ -351,3 +351,20 @@ fn a_sync_with_starved_nodes_sends_at_most_twice_the_packets_of_a_healthy_one() 
         "L1: a failing sync sends over twice the packets of a healthy one: {failing_count} against {healthy_count}"
     );
 }
+
+/// The nodes are starved from 1 s to 20 s, while the sync waits for the only honest peer, which is silent until 23 s.
+#[test]
+fn a_sync_pauses_its_full_attempts_while_busy_nodes_are_starved_and_then_repeats_them() {
+    let starved = SimulatedPeer::from_prover(&LIGHTER).add_overload_marks();
+    let starved = starved.add_pause(to_duration(1000)..to_duration(20_000));
+    let honest = SimulatedPeer::from_prover(&HONEST).add_partition(to_duration(0)..to_duration(23_000));
+    for (setup, seed) in
+        set_up_both_clients([vec![honest], vec![starved; 7]].concat()).iter().cycle().zip(0..20)
+    {
+        let record = SyncSetup { seed, ..setup.clone() }.run_sync();
+        assert_adopts_honest_tip(&record);
+        let times = record.peers.iter().flat_map(|peer| &peer.datagrams).map(|(time, _)| *time);
+        let count = times.filter(|time| (to_duration(5000)..to_duration(20_000)).contains(time)).count();
+        assert!(count <= 8, "seed {seed}: {count} datagrams from 5 s to 20 s");
+    }
+}

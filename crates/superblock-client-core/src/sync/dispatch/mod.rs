@@ -6,11 +6,13 @@
 //! | `attestations`, `prefetch` | what the entry is asked before the draw |
 //! | `claims`, `relays`, `rounds` | which machines get the plan's requests |
 //! | `controls` | whether silence is the fault of the client's link |
+//! | `backoff` | when a sync stops adding to an overload |
 //! | `complaints`, `report` | what the monitors and the caller learn about the peers |
 //!
 //! The table, the tickets and the scheduler are private to this module. The planner sees only what is `pub(in crate::sync)`.
 
 mod attestations;
+mod backoff;
 mod claims;
 mod complaints;
 mod controls;
@@ -31,7 +33,10 @@ use superblock_verifier::{Endpoint, UndecidedReason, VerifiedChain};
 #[cfg(feature = "random-policy")]
 pub(super) use self::random_policy::RandomPolicy;
 pub use self::report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
-use self::{attestations::AttestationFetch, complaints::Complaints, controls::Controls, relays::Relays};
+use self::{
+    attestations::AttestationFetch, backoff::Backoff, complaints::Complaints, controls::Controls,
+    relays::Relays,
+};
 pub(super) use self::{machines::Service, state::SyncState};
 use super::{
     CandidateList, Transport,
@@ -56,6 +61,7 @@ pub(super) struct Dispatcher {
     /// `None` for a list without monitors.
     monitors: Option<(AttestationFetch, Complaints)>,
     relays: Relays,
+    backoff: Backoff,
     controls: Controls,
     /// The last result of the search for an entry, if the last step needed one.
     admission: Option<Admission>,
@@ -77,6 +83,7 @@ impl Dispatcher {
             monitors: (!list.monitors.is_empty())
                 .then(|| (AttestationFetch::default(), Complaints::new(list))),
             relays: Relays::default(),
+            backoff: Backoff::default(),
             controls: Controls::default(),
             admission: None,
         }
@@ -173,6 +180,9 @@ impl Dispatcher {
     /// Sends what is due of the requests that `plan` needs.
     pub(super) fn send_requests(&mut self, state: &mut SyncState, plan: &Plan) {
         let scheduler = &mut self.scheduler;
+        if self.backoff.check_load(state, scheduler) {
+            return;
+        }
         state.send_websocket_hello(scheduler);
         let (claim_needs, mut needs_entry) = self.relays.send_requests(state, scheduler, plan);
         prefetch::continue_prefetch(state, scheduler, plan);
@@ -250,7 +260,7 @@ impl Dispatcher {
         let due_time = self.find_queue_end(state).map(|(time, _)| time);
         let outcome = report::build_outcome(state, result, due_time);
         state.cancel_all_requests();
-        (self.relays, self.controls, self.admission) = Default::default();
+        (self.relays, self.backoff, self.controls, self.admission) = Default::default();
         outcome
     }
 }
