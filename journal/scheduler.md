@@ -94,7 +94,27 @@ One further hello is too few, because two random entries of 24 are both hostile 
 So a hello names the next three machines as *witnesses*, and a ticket comes with their signed waits. A waiting or refused phone costs 2 packets. The phone chooses the witnesses, and asks any whose report
 is missing, stale or short, so the chance that all are hostile is unchanged. The reports travel in the relays' requests, which adds no packet.
 
-They cost a wallet two or three signature checks. They need a clock within 15 s, and a hostile entry can replay them for that long, and can make a wait three times as long as its witnesses'.
+They cost a wallet two or three signature checks. They need a clock within 15 s, and a hostile entry can replay them for that long, and can make a wait three times as long as its witnesses', and 8 s longer.
 Without relays, among listed entries, and for sends, a phone sends the further hellos as before.
 
 Tokens at doubling intervals for every call made 8 tests of withholding peers and filtering links refuse. They now apply only until a call is served, because the gate bounds the number of the others.
+
+### The first seconds
+
+A node books nothing during its ramp, so at first it had no wait to report, and the phones of the first second still sent 1,900 further hellos a second. A node now reports after any deferral, and a report confirms 8 s more instead of 1 s.
+With that, the second second had 1,586 hellos instead of 3,178, and later ones 1,200. A sync with a ticket also stopped asking further machines for attestations.
+
+| 5 times, with the [gate and relays](admission.md) of the same day | verified | goodput during the surge |
+|---|---|---|
+| plain, four runs on two commits | 100%, 99.97%, 99.99%, **66%** | 115%, 98%, 83%, 107% |
+| plain, with two hellos in the second hedge, while the host carried a sixth fewer packets | **1.5%, 84%, 0.6%** | 3%, 78%, 1% |
+| apps that retry | 100% | 69% |
+| monitors | 64%; the others `overloaded`, but only at a second ticket | 62% |
+| a link that no node sees | **39%** | 6% |
+| a tenth without UDP, whose hellos cost 7 packets each and bring no reports | **3%** | 12% |
+| no relays | **0.8%** | 1% |
+| 10 times | **0%** | 0% |
+
+The hellos and their replies take 2,400 of 6,000 packets/s at 5 times, and 4,800 at 10 times. So a goodput of 90% is impossible at 10 times, but the collapse is not necessary. Without any connect of a returning phone, it still verified only 4%.
+Hellos at 3.6, 12 and 27 s, with one SYN for the first connect, gained nothing there and cost a needless refusal in the simulator, so they were dropped. In the run with 66%, the surge had passed, and the drain broke down. In two like it, admitted syncs
+had begun to repeat relay requests and to make full attempts.
