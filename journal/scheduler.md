@@ -108,6 +108,7 @@ With that, the second second had 1,586 hellos instead of 3,178, and later ones 1
 |---|---|---|
 | plain, four runs on two commits | 100%, 99.97%, 99.99%, **66%** | 115%, 98%, 83%, 107% |
 | plain, with two hellos in the second hedge, while the host carried a sixth fewer packets | **1.5%, 84%, 0.6%** | 3%, 78%, 1% |
+| plain, with the smaller replies, the window rule and the pause below | 100%, 99.7%, 100% | 120%, 146%, 94% |
 | apps that retry | 100% | 69% |
 | monitors | 64%; the others `overloaded`, but only at a second ticket | 62% |
 | a link that no node sees | **39%** | 6% |
@@ -118,3 +119,18 @@ With that, the second second had 1,586 hellos instead of 3,178, and later ones 1
 The hellos and their replies take 2,400 of 6,000 packets/s at 5 times, and 4,800 at 10 times. So a goodput of 90% is impossible at 10 times, but the collapse is not necessary. Without any connect of a returning phone, it still verified only 4%.
 Hellos at 3.6, 12 and 27 s, with one SYN for the first connect, gained nothing there and cost a needless refusal in the simulator, so they were dropped. In the run with 66%, the surge had passed, and the drain broke down. In two like it, admitted syncs
 had begun to repeat relay requests and to make full attempts.
+
+### The full attempts
+
+After the faults, syncs kept up their full attempts until their deadlines, although no node could answer. `dispatch/backoff.rs` ends those attempts while the peers that have answered are slow, and starts them anew afterwards.
+
+| signal of the pause, at 0.7 times | result |
+|---|---|
+| none | recovery after 60 s, on a build without the window rule and the smaller replies |
+| the link check has failed, so after up to 13 s | no visible change within 30 s |
+| three control requests are unanswered, and any answer ends the pause | The same. Each chance answer restarted all attempts, at about 65 packets. |
+| two checks exceed the retransmission timeout, and three prompt ones end the pause | Nodes kept some CPU time. But a starved node answers claims first, and that timeout grows with its queue. |
+| the same with the lowest round trip plus 0.2 s | recovery after 35 s, in three runs, and after 40 s at 0.9 times |
+
+We suspect that the remaining 35 s are the catch-up of the node with the empty disk, on a tenth of a core. Until then, the traces show several audit requests for each sync. The syncs that arrive meanwhile mostly refuse with `overloaded`, and with too long a `retry_after_ms`.
+Twenty nodes on one core at 400 syncs/s, beside compilers, had only 94% verified within 10 s a minute after such faults.
