@@ -91,8 +91,11 @@ fn parse_line(line: &str, node: &mut Option<PublicKey>) -> anyhow::Result<Option
         return Ok(Some(record));
     }
     let is_start_failure = line.starts_with(r#"{"error":"#);
+    // A node prints its addresses and its log from different threads, so the addresses can come first.
+    let is_announcement = line.contains(r#""public_http":"#) && !line.contains(r#""type""#);
     if line.is_empty()
         || is_start_failure
+        || is_announcement
         || log_line.is_some()
         || (node.is_some() && !line.contains(r#""type""#))
     {

@@ -169,6 +169,8 @@ fn unusable_input_is_an_error_and_never_a_pass() {
     let workspace = Workspace::new();
     for (text, expected_phrase) in [
         ("", "holds no history record"),
+        // A node can print its addresses before the first line of its log.
+        (r#"{"http":null,"peer":"","public_http":null,"tip":{}}"#, "holds no history record"),
         ("\nplain text", "line 2: expected a history record"),
         (r#"{"type":"sync","load":1"#, "line 1: EOF while parsing"),
     ] {
