@@ -42,9 +42,13 @@ impl SyncState {
         endpoint.peer < self.evidence().peers().len() && self.evidence().is_marked(PeerIndex(endpoint.peer))
     }
 
-    /// Returns whether the monitors mark every machine that has answered.
+    /// Returns whether the monitors mark every machine that has answered, and less than half of the draw. The answers then show
+    /// nothing about the load of most drawn peers.
     pub(super) fn has_only_marked_answers(&self) -> bool {
-        self.table.list_answering_machines().all(|endpoint| self.is_marked(endpoint))
+        let evidence = self.evidence();
+        let marked_count = evidence.list_drawn_peers().filter(|(peer, _)| evidence.is_marked(*peer)).count();
+        2 * marked_count < evidence.list_drawn_peers().count()
+            && self.table.list_answering_machines().all(|endpoint| self.is_marked(endpoint))
     }
 
     /// Leaves the marked peers out of the draw, and stops using them as entries.
