@@ -1,4 +1,4 @@
-"""The sections "Keys", "Signed claims" and "Relayed claims"."""
+"""The sections "Keys", "Admission", "Signed claims" and "Relayed claims"."""
 
 import hashlib
 from contextlib import suppress
@@ -12,6 +12,8 @@ from .encoding import Reader
 
 CLAIM_REPLY = 0x91
 KNOWN_TIPS_REPLY = 0x94
+HELLO_REPLIES = (0x95, 0x9D)
+LOAD_REPORT_TOLERANCE_SECONDS = 15
 MAXIMUM_PATH_LENGTH = 5
 MAXIMUM_RELAY_PATH_LENGTH = 10
 SHORT_HASH_BYTES = 20
@@ -119,3 +121,21 @@ def verify_relayed_claims(
                 claims[position] = claim
     reader.check_end()
     return claims
+
+
+def verify_load_reports(signing_keys: dict[bytes, bytes], unix_time: int, datagram: bytes) -> dict[bytes, int]:
+    """Returns the wait in milliseconds of each witness in `signing_keys` with a valid report in a hello reply."""
+    reader, waits = Reader(datagram), {}
+    if (kind := reader.read_bytes(9 + 8)[0]) not in HELLO_REPLIES:
+        raise InvalidProofError("encoding", f"the type is {kind:#x}, expected that of a hello reply")
+    for bit_count in (32, 64, 1, 1):
+        reader.read_varint(bit_count)
+    reader.read_bytes(SHORT_HASH_BYTES)
+    while reader.offset < len(datagram):
+        fields, signature = reader.read_bytes(12), reader.read_bytes(64)
+        witness, report_time, wait = fields[:4], int.from_bytes(fields[4:8]), int.from_bytes(fields[8:])
+        if witness in signing_keys and abs(unix_time - report_time) <= LOAD_REPORT_TOLERANCE_SECONDS:
+            with suppress(InvalidProofError):
+                check_signature(signing_keys[witness], b"superblock load report\0" + fields + bytes(64), signature)
+                waits[witness] = wait
+    return waits

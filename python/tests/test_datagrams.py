@@ -10,7 +10,12 @@ from nacl.bindings import crypto_scalarmult, crypto_shorthash_siphashx24
 from nacl.signing import SigningKey, VerifyKey
 
 from superblock_verifier.consensus import ZERO, InvalidProofError
-from superblock_verifier.datagram import derive_signing_key, verify_claim_reply, verify_relayed_claims
+from superblock_verifier.datagram import (
+    derive_signing_key,
+    verify_claim_reply,
+    verify_load_reports,
+    verify_relayed_claims,
+)
 
 VECTORS = json.loads((Path(__file__).parents[2] / "crates/superblock-wire/tests/vectors.json").read_text())
 GENESIS_HASH, KEY, SIGNING_KEY = (bytes.fromhex(VECTORS[name]) for name in ("genesis_hash", "key", "signing_key"))
@@ -86,3 +91,14 @@ def test_peer_request_has_the_specified_mac(vector: dict[str, Any]) -> None:
     mac_key = hashlib.sha256(b"superblock relay request 2\0" + GENESIS_HASH + secret + KEY + receiver).digest()[:16]
     assert request[25:35] == b"\0\1" + KEY[:8]
     assert request[43:] == bytes(16) + crypto_shorthash_siphashx24(request[:59], mac_key) + bytes(54)
+
+
+def test_load_reports_verify_only_unchanged_and_current() -> None:
+    keys = [bytes.fromhex(text) for text in VECTORS["relayed_claims"][0]["keys"][:2]]
+    signing_keys, signing_time = {key[:4]: key[32:] for key in keys}, 1_800_000_000
+    reply = bytes.fromhex(VECTORS["attestations"]["hello_reply_with_reports"])
+    for age, expected_waits in [(15, dict.fromkeys(signing_keys, 9000)), (16, {}), (-16, {})]:
+        assert verify_load_reports(signing_keys, signing_time + age, reply) == expected_waits
+    for index in range(len(VECTORS["attestations"]["hello_reply"]) // 2, len(reply)):
+        changed = reply[:index] + bytes([reply[index] ^ 1]) + reply[index + 1 :]
+        assert len(verify_load_reports(signing_keys, signing_time, changed)) == 1

@@ -91,7 +91,15 @@ fn describe_attestation_exchange() -> Value {
     let peers = [1, 2].map(|byte| shorten_key(&create_key_pair(byte).public_key())).into();
     let request = RelayRequest { nonce: create_nonce(3), peers };
     let signed = sign_attestation(create_attestation(&*PROVER, 1, 2), batch.root());
+    let reports =
+        [1, 2].map(|byte| LoadReport::sign(&create_key_pair(byte), 1_800_000_000, Duration::from_secs(9)));
+    let witnesses = encode_witnesses(reports.map(|report| report.witness));
+    let reply_with_reports =
+        append_load_reports(DatagramReply::Hello { tag, status }.encode(), &witnesses, |id| {
+            reports.into_iter().find(|report| report.witness == *id)
+        });
     json!({
+        "hello_reply_with_reports": hex::encode(reply_with_reports),
         "hello": hex::encode(DatagramRequest::Hello { tag, nonce: [1; 16], wait_limit_ms: Some(500), attest: None }.encode()),
         "hello_with_request": hex::encode(DatagramRequest::Hello { tag, nonce: [1; 16], wait_limit_ms: None, attest: Some(request.clone()) }.encode()),
         "hello_reply": hex::encode(DatagramReply::Hello { tag, status }.encode()),
