@@ -210,6 +210,28 @@ impl Directory {
         peers
     }
 
+    /// Ends the failed or pending lookup of each listed IP address that has gained a route. No further action may come to repeat it.
+    pub(super) fn resolve_routed_addresses(&mut self, has_route: &RouteProbe) {
+        for &peer in &self.contacted_peers {
+            for (index, replica) in self.peers[peer].iter().enumerate() {
+                let address = replica
+                    .listed
+                    .to_socket_address()
+                    .filter(|_| replica.has_lookup && replica.resolved.is_none());
+                let Some(address) = address.filter(|address| has_route(*address)) else { continue };
+                let result = Ok(HostAddresses { addresses: vec![address], unrouted_addresses: Vec::new() });
+                let (endpoint, addresses) =
+                    (Endpoint { peer, replica: index }, std::future::ready(result).boxed());
+                let (actions, is_reported) = self
+                    .lookups
+                    .remove(&endpoint)
+                    .map(|lookup| (lookup.actions, lookup.is_reported))
+                    .unwrap_or_default();
+                self.lookups.insert(endpoint, Lookup { addresses, actions, is_reported });
+            }
+        }
+    }
+
     /// Starts the lookup that `action` needs, and keeps `action` during the first one.
     pub(super) fn dispatch_action(&mut self, action: Action, has_route: &RouteProbe) -> Dispatch {
         let (endpoint, needs_address) = match &action {

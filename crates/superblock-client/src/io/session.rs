@@ -287,6 +287,7 @@ impl Session {
         if !self.routes.start_check(self.environment.clock.get_elapsed_time()) {
             return Vec::new();
         }
+        self.directory.resolve_routed_addresses(&self.routes.has_route);
         for peer in self.directory.add_routed_addresses(&self.routes.has_route) {
             let count = self.directory.count_replicas(peer);
             self.events.push_back(Event::Other(Input::ReplicaCount { peer, count }));

@@ -252,6 +252,18 @@ async fn a_name_or_an_ipv4_address_is_used_once_it_gains_its_route() {
     }
 }
 
+#[tokio::test]
+async fn an_ipv4_address_that_gains_its_route_is_reported_without_a_further_action() {
+    let (route_flag, has_route) = create_flag();
+    let routes = RouteMonitor::new(move |_| has_route());
+    let mut session = create_resolved_session("192.0.2.7", Arc::new(|_| Ok(Vec::new())), routes).await;
+    read_inputs(&mut session).await;
+    route_flag.store(true, Relaxed);
+    // This makes the check due.
+    std::thread::sleep(Duration::from_millis(110));
+    assert_eq!(read_inputs(&mut session).await, [Input::Lookup { endpoint: ENDPOINT, is_pending: false }]);
+}
+
 /// Returns a session that has had an answer and has a pending connect, and the listener of its proxy.
 async fn create_proxy_session() -> (Session, TcpListener) {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
