@@ -26,8 +26,10 @@ pub(crate) enum Class {
     DueTicket,
     /// The due ticket of a heavy source, such as a carrier's NAT.
     HeavyTicket,
-    /// A call that another node or an earlier session has admitted, or a ticket that has been deferred again.
+    /// A call that an earlier session has admitted, or a ticket that has been deferred again.
     Continuation,
+    /// A call with the cookie of a claim. Another node has admitted it, but that may be a hostile one which admits all.
+    Claimant,
     /// A connection without a cookie: a wallet without UDP, or a payment.
     Connection,
     /// A wallet that accepts no waits.
@@ -35,11 +37,12 @@ pub(crate) enum Class {
 }
 
 impl Class {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 7] = [
         Self::Arrival,
         Self::DueTicket,
         Self::HeavyTicket,
         Self::Continuation,
+        Self::Claimant,
         Self::Connection,
         Self::Legacy,
     ];
@@ -47,7 +50,7 @@ impl Class {
     fn get_threshold(self) -> f64 {
         match self {
             Self::Arrival | Self::Connection => 0.0,
-            Self::Legacy => -2.0,
+            Self::Legacy | Self::Claimant => -2.0,
             Self::DueTicket | Self::HeavyTicket => -5.0,
             Self::Continuation => -9.0,
         }
@@ -61,6 +64,7 @@ impl Class {
             // These wallets send claim requests until they are served, so their share must not fall with the ungated traffic.
             Self::Legacy => rates.total / 3.0,
             Self::Continuation => rates.total / 5.0,
+            Self::Claimant => rates.gated / 5.0,
         }
     }
 }

@@ -12,7 +12,9 @@ const DOMINANT_SHARE: f64 = 0.25;
 const HEAVIER_SHARE: f64 = 0.25;
 /// While fewer of the booked packets than this are claimed, the calendar shrinks.
 const LOW_ATTENDANCE: f64 = 0.4;
-/// The time in which it then falls to 1/e of its length.
+/// Bookings expect the measured attendance, but at least this.
+const LOWEST_EXPECTED_ATTENDANCE: f64 = 0.6;
+/// The time in which a shrinking calendar falls to 1/e of its length.
 const SHRINK_SECONDS: f64 = 0.5;
 /// The first part of the calendar stays, so that new bookings are paced until their holders raise the attendance.
 const KEPT_SECONDS: f64 = 1.0;
@@ -67,13 +69,17 @@ impl Calendar {
     /// Moves the end of `queue` by the time that `packet_count` takes at `capacity`, and returns the wait before that.
     pub fn book_packets(&mut self, queue: Queue, now: f64, packet_count: f64, capacity: f64) -> f64 {
         let (index, wait) = (queue as usize, self.get_wait(queue, now));
+        // A phone that holds the tickets of several nodes uses one.
+        let duration =
+            self.find_attendance().map_or(1.0, |share| share.clamp(LOWEST_EXPECTED_ATTENDANCE, 1.0))
+                * packet_count
+                / capacity;
         let is_booked = |end_times: &[f64]| end_times.iter().any(|time| *time > now + wait);
         let share = match queue {
             Queue::Heavy | Queue::Dominant if is_booked(&self.end_times[..index]) => HEAVIER_SHARE,
             _ => 1.0,
         };
-        self.end_times[index] =
-            now + MAXIMUM_WAIT.as_secs_f64().min(wait + packet_count / (share * capacity));
+        self.end_times[index] = now + MAXIMUM_WAIT.as_secs_f64().min(wait + duration / share);
         if self.slots.is_empty() {
             self.first_index = convert_to_slot(now);
         }
@@ -83,6 +89,10 @@ impl Calendar {
         self.slots.resize(self.slots.len().max(slot_index + 1), 0.0);
         self.slots[slot_index] += packet_count;
         wait
+    }
+
+    fn find_attendance(&self) -> Option<f64> {
+        (self.attendance.get_weight() > ATTENDANCE_PACKETS / 2.0).then(|| self.attendance.get_value())
     }
 
     pub fn limit_waits(&mut self, now: f64, limit: f64) {
@@ -105,10 +115,7 @@ impl Calendar {
                 exponent,
             );
         }
-        if has_room
-            && self.attendance.get_weight() > ATTENDANCE_PACKETS / 2.0
-            && self.attendance.get_value() < LOW_ATTENDANCE
-        {
+        if has_room && self.find_attendance().is_some_and(|share| share < LOW_ATTENDANCE) {
             let (start_time, factor) = (now + KEPT_SECONDS, (-duration / SHRINK_SECONDS).exp());
             self.end_times
                 .iter_mut()

@@ -43,11 +43,13 @@ const MAXIMUM_GROWTH: f64 = 2.0;
 const FAIR_GROWTH_PACKETS: f64 = 0.2 * SESSION_PACKETS;
 const MINIMUM_RATE: f64 = 3.0 * SESSION_PACKETS;
 /// The sessions get this part of the rate, however many hellos and claim requests arrive.
-pub(crate) const MINIMUM_GATED_SHARE: f64 = 0.1;
+const MINIMUM_GATED_SHARE: f64 = 0.1;
 /// The sessions' part takes this long to rise to the whole rate. A session causes its last packets a second after its admission.
 const RISE_SECONDS: f64 = 3.0;
 /// The capacity follows a lower rate within about this time.
 const CAPACITY_SECONDS: f64 = 4.0;
+/// The same after a queue. A starved node does not see most of its packets, and would book its whole calendar at that rate.
+const STARVED_CAPACITY_SECONDS: f64 = 30.0;
 /// The longest waits during a ramp, and after a long growth without congestion.
 const RAMP_WAIT_SECONDS: f64 = 0.3;
 const SEARCH_WAIT_SECONDS: f64 = 2.0;
@@ -328,8 +330,8 @@ impl Controller {
             limit.growth_seconds = (limit.growth_seconds - step).max(0.0);
         }
         limit.rate = limit.rate.max(MINIMUM_RATE);
-        limit.capacity =
-            limit.rate.max(limit.capacity + step / CAPACITY_SECONDS * (limit.rate - limit.capacity));
+        let seconds = if limit.has_had_queue { STARVED_CAPACITY_SECONDS } else { CAPACITY_SECONDS };
+        limit.capacity = limit.rate.max(limit.capacity + step / seconds * (limit.rate - limit.capacity));
         let total = limit.rate * (1.0 + (TARGET_DELAY_SECONDS - self.delay) / DRAIN_SECONDS);
         let gated = (total - self.ungated_rate.get_value()).max(MINIMUM_GATED_SHARE * total);
         limit.rates = Rates { total, gated: gated.min(limit.rates.gated + step / RISE_SECONDS * total) };

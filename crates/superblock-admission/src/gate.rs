@@ -16,7 +16,7 @@ use crate::{
     bucket::{Bucket, Class},
     busy::BusyDetector,
     calendar::{Calendar, Queue},
-    controller::{Controller, MINIMUM_GATED_SHARE},
+    controller::{Controller, Mean},
     marks::OverloadMarks,
     tables::{Session, SessionTable, SourceTable, Usage, compute_age, convert_to_milliseconds},
 };
@@ -33,6 +33,14 @@ const STREAM_PACKETS: f64 = 12.0;
 /// One admission buys this many packets, within [`SESSION_SECONDS`]. An audit of a deep fork takes several admissions.
 const SESSION_PACKET_LIMIT: u16 = 400;
 const SESSION_SECONDS: f64 = 30.0;
+/// An admission pays for the mean audit of about this time and this many sessions, up to [`MAXIMUM_AUDIT_PACKETS`].
+const COST_SECONDS: f64 = 1.0;
+const COST_SESSION_COUNT: f64 = 16.0;
+const MAXIMUM_AUDIT_PACKETS: f64 = 90.0;
+/// The time after a deferral in which wallets of 0.4.0 keep to their share. A short queue is often empty.
+const CONTENTION_SECONDS: f64 = 2.0;
+/// A claimant's cookie books ahead of the calendar only while that wait is shorter than this.
+const CLAIMANT_WAIT_SECONDS: f64 = 1.0;
 /// The requests of one session that count towards the loss.
 const LOSS_SAMPLE_LIMIT: u16 = 6;
 /// The reports of a source with more usage count as those of a heavy one.
@@ -47,10 +55,12 @@ const SAMPLE_WEIGHT: u16 = 8;
 const SAMPLE_WAIT: Duration = Duration::from_millis(1);
 /// The part of the capacity that tickets book. The rest is for what their holders send besides: further hellos, and claim requests after a new block.
 const BOOKED_SHARE: f64 = 0.9;
+/// Tickets book at least this part of it during a burst of hellos. An early ticket costs two packets, and a late one idles the node.
+const MINIMUM_BOOKED_SHARE: f64 = 0.25;
 /// The expected remaining duration of a burst of hellos.
-const BURST_SECONDS: f64 = 10.0;
 /// The time for which a hello counts as recent.
 const HELLO_WAIT_SECONDS: f64 = 0.3;
+const BURST_SECONDS: f64 = 5.0;
 /// About the time from a hello's reply to the first request.
 const ROUND_TRIP_SECONDS: f64 = 0.3;
 
@@ -121,6 +131,11 @@ pub struct Gate {
     /// The mean packets of a data request and of a query, with their replies.
     data_packets: f64,
     query_packets: f64,
+    /// The packets of a session's later queries, and those packets and the sessions since the last update.
+    audit_packets: Mean,
+    audit_samples: (f64, f64),
+    /// Until then, wallets that accept waits count as waiting.
+    contention_end_time: f64,
     busy: BusyDetector,
     marks: OverloadMarks,
 }
@@ -133,6 +148,7 @@ struct Arrival {
     cookie: Option<(Cookie, CookieFields)>,
     flags: RequestFlags,
     packet_count: f64,
+    is_query: bool,
 }
 
 impl Arrival {
@@ -151,7 +167,8 @@ impl Arrival {
             Some(CookieKind::Hello | CookieKind::Sample) => Class::Arrival,
             Some(kind) if kind.is_ticket() && usage.count_doublings() > 0.0 => Class::HeavyTicket,
             Some(CookieKind::Ticket) => Class::DueTicket,
-            Some(_) => Class::Continuation,
+            Some(CookieKind::SecondTicket) => Class::Continuation,
+            Some(_) => Class::Claimant,
         }
     }
 
@@ -177,13 +194,16 @@ impl Gate {
             hello_wait: (0.0, 0.0),
             data_packets: SESSION_PACKETS - RELAY_PACKETS,
             query_packets: SESSION_PACKETS,
+            audit_packets: Mean::default(),
+            audit_samples: Default::default(),
+            contention_end_time: 0.0,
             busy: BusyDetector::new(),
             marks: OverloadMarks::new(),
         }
     }
 
     fn get_session_packets(&self) -> f64 {
-        RELAY_PACKETS + self.data_packets
+        RELAY_PACKETS + self.data_packets + self.audit_packets.get_value().min(MAXIMUM_AUDIT_PACKETS)
     }
 
     /// Returns the packets a second at which tickets are booked, or `None` if the gate is open.
@@ -282,7 +302,8 @@ impl Gate {
             DatagramRequest::Query { .. } => self.query_packets,
             _ => RELAY_PACKETS,
         };
-        self.admit_arrival(now, &Arrival { address, source, cookie, flags, packet_count })
+        let is_query = matches!(request, DatagramRequest::Query { .. });
+        self.admit_arrival(now, &Arrival { address, source, cookie, flags, packet_count, is_query })
     }
 
     /// Decides on a connection whose hello has `cookie`. The ticket of an admitted one has no wait.
@@ -295,7 +316,8 @@ impl Gate {
     ) -> Ticket {
         let (cookie, flags) = (self.read_cookie(cookie, address, now), RequestFlags::default());
         let flags = RequestFlags { accepts_wait: true, ..flags };
-        let arrival = Arrival { address, source, cookie, flags, packet_count: STREAM_PACKETS };
+        let arrival =
+            Arrival { address, source, cookie, flags, packet_count: STREAM_PACKETS, is_query: false };
         if let Decision::Wait(ticket) = self.admit_arrival(now, &arrival) {
             return ticket;
         }
@@ -340,7 +362,7 @@ impl Gate {
                 if self.has_credit(used_count, usage) && compute_age(time, seconds) < SESSION_SECONDS =>
             {
                 let used_count = used_count + packet_count.ceil() as u16;
-                // The admission has paid for a plain sync.
+                // The admission has paid for a mean sync.
                 self.bucket.take_tokens(
                     (f64::from(used_count) - self.get_session_packets()).clamp(0.0, packet_count),
                 );
@@ -378,15 +400,17 @@ impl Gate {
         let booked_packets =
             sample_packets + if !is_admitted && flags.accepts_wait { session_packets } else { 0.0 };
         let wait = capacity.filter(|_| booked_packets > 0.0).map_or(0.0, |capacity| {
-            let queue = select_queue(
-                usage,
-                capacity,
-                class == Class::Continuation && new_kind != Some(CookieKind::SecondTicket),
-            );
+            let short_queue = select_queue(usage, capacity, true);
+            let is_continuation = match class {
+                Class::Claimant => self.calendar.get_wait(short_queue, seconds) < CLAIMANT_WAIT_SECONDS,
+                Class::Continuation => new_kind != Some(CookieKind::SecondTicket),
+                _ => false,
+            };
+            let queue = select_queue(usage, capacity, is_continuation);
             self.book_packets(seconds, queue, booked_packets, capacity)
         });
         if is_admitted {
-            self.busy.session_count += f64::from(class != Class::Continuation);
+            self.busy.session_count += f64::from(session.is_none());
             let (time, packet_count) = (convert_to_milliseconds(seconds), packet_count.ceil() as u16);
             return self.serve_request(
                 seconds,
@@ -402,6 +426,7 @@ impl Gate {
         if !flags.accepts_wait {
             return Decision::Drop;
         }
+        self.contention_end_time = seconds + CONTENTION_SECONDS;
         let serial = self.take_serial();
         let due_time = self.draw_due_time(seconds, wait.max(TICK_INTERVAL.as_secs_f64()), wait.min(1.0));
         self.issue_ticket(now, arrival, due_time, serial)
@@ -419,6 +444,7 @@ impl Gate {
     fn is_exempt(&self, now: f64, class: Class, usage: Usage) -> bool {
         let is_contended = self.controller.has_limit()
             && ((usage.count_doublings() > 0.0 && self.controller.has_had_queue())
+                || now < self.contention_end_time
                 || self.calendar.get_longest_wait(now) > 0.0);
         self.controller.get_rates().is_none() || (class == Class::Legacy && !is_contended)
     }
@@ -427,13 +453,23 @@ impl Gate {
     fn book_packets(&mut self, now: f64, queue: Queue, packet_count: f64, capacity: f64) -> f64 {
         // The hellos that take part of the capacity now probably continue for a while.
         let hello_share = (1.0 - self.calendar.get_wait(queue, now) / BURST_SECONDS).min(0.0).exp();
-        let rate =
-            (capacity - hello_share * self.controller.get_ungated_rate()).max(MINIMUM_GATED_SHARE * capacity);
+        let rate = (capacity - hello_share * self.controller.get_ungated_rate())
+            .max(MINIMUM_BOOKED_SHARE * capacity);
         self.calendar.book_packets(queue, now, packet_count, rate)
     }
 
     fn serve_request(&mut self, now: f64, arrival: &Arrival, usage: Usage, session: Session) -> Decision {
         arrival.hash_session().inspect(|hash| self.sessions.insert_session(*hash, session));
+        // Neither repeats nor a few heavy sources may raise the cost, and with it everyone's wait.
+        if usage.count_doublings() == 0.0 {
+            match session {
+                Session::Admitted { request_count: 1, .. } => self.audit_samples.1 += 1.0,
+                _ if arrival.is_query && !arrival.flags.follows_loss => {
+                    self.audit_samples.0 += arrival.packet_count
+                }
+                _ => {}
+            }
+        }
         if matches!(session, Session::Admitted { request_count: ..=LOSS_SAMPLE_LIMIT, .. }) {
             self.record_request(now, arrival.source, usage, arrival.flags);
         }
@@ -502,9 +538,15 @@ impl Gate {
         self.controller.has_limit() || self.busy.is_busy() || self.marks.is_marked_for_all(now.as_secs_f64())
     }
 
-    /// Returns whether a claim for `source` gets the overload mark.
-    pub fn has_overload_mark(&self, now: Duration, source: SourceHash) -> bool {
-        self.marks.is_marked(now.as_secs_f64(), source)
+    /// Returns whether a hello's reply tells `source` that the node is busy.
+    pub fn is_busy_for(&self, now: Duration, source: SourceHash) -> bool {
+        self.is_busy(now) || self.marks.is_marked(now.as_secs_f64(), source)
+    }
+
+    /// Returns whether a claim for `source` gets the overload mark. To a wallet that accepts waits, it says the same as a hello's reply.
+    pub fn has_overload_mark(&self, now: Duration, source: SourceHash, flags: RequestFlags) -> bool {
+        flags.accepts_overload_mark
+            && (self.marks.is_marked(now.as_secs_f64(), source) || (flags.accepts_wait && self.is_busy(now)))
     }
 
     /// Adapts the rate. `delay` is how long a request of a light source has lately waited for the node's attention.
@@ -513,6 +555,9 @@ impl Gate {
         // An idle node makes no update.
         let duration = (now - std::mem::replace(&mut self.update_time, now)).max(0.001);
         let is_ramping = self.controller.is_ramping();
+        let (packet_count, session_count) = std::mem::take(&mut self.audit_samples);
+        let exponent = (duration / COST_SECONDS).min(session_count / COST_SESSION_COUNT);
+        self.audit_packets.add_samples(packet_count, session_count, exponent);
         if !self.controller.has_limit() {
             self.calendar = Calendar::default();
         }

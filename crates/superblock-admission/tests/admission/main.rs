@@ -1,6 +1,7 @@
 //! Tests of the gate, alone and in a model of a network.
 
 mod control;
+mod costs;
 mod fairness;
 mod marks;
 mod model;

@@ -39,7 +39,11 @@ fn start_session(gate: &mut Gate, now: Duration, number: u32, follows_loss: bool
 }
 
 fn has_mark(gate: &Gate, now: Duration, number: u32) -> bool {
-    gate.has_overload_mark(now, create_source(number).1)
+    gate.has_overload_mark(
+        now,
+        create_source(number).1,
+        RequestFlags { accepts_overload_mark: true, ..RequestFlags::default() },
+    )
 }
 
 fn assert_marks_only_own_replies(source_count: u32) {
@@ -49,6 +53,17 @@ fn assert_marks_only_own_replies(source_count: u32) {
         assert!(!has_mark(gate, now, OTHER_NUMBER), "L3: {source_count} sources have set the mark for all");
     });
     assert!(has_mark(&gate, END_TIME, 0));
+}
+
+#[test]
+fn a_surge_marks_only_the_claims_of_wallets_that_accept_waits() {
+    let (mut gate, (address, source)) = (Gate::new(CookieKey([0; 16])), create_source(0));
+    (0..10).for_each(|_| _ = gate.answer_hello(Duration::ZERO, address, source, None));
+    let has_marks = [false, true].map(|accepts_wait| {
+        let flags = RequestFlags { accepts_overload_mark: true, accepts_wait, follows_loss: false };
+        gate.has_overload_mark(Duration::ZERO, create_source(OTHER_NUMBER).1, flags)
+    });
+    assert_eq!(has_marks, [false, true]);
 }
 
 #[test]

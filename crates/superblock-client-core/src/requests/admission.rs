@@ -233,6 +233,9 @@ impl RequestTable {
     pub(super) fn record_admission(&mut self, endpoint: Endpoint, now: Duration) {
         let machine = self.machines.entry(endpoint).or_default();
         machine.is_inherited = false;
+        if machine.is_busy {
+            machine.greeting.get_or_insert_default();
+        }
         if let Some(own) = machine.cookie.as_mut().filter(|own| own.is_unused_ticket && own.due_time <= now) {
             (own.is_unused_ticket, machine.queued_at) = (false, None);
             self.share_cookie(endpoint);

@@ -88,7 +88,7 @@ impl RequestTable {
             let datagram = build_request(tag).encode_with_flags(RequestFlags {
                 accepts_overload_mark: true,
                 follows_loss,
-                accepts_wait: entry.needs_admission,
+                accepts_wait: entry.needs_admission || matches!(subject, Subject::Claim),
             });
             timeouts.clock_mut().uplink_mut().record_send(id, datagram.len());
             self.actions.push_back(Action::SendDatagram { endpoint, datagram });
@@ -143,6 +143,12 @@ impl RequestTable {
                 Part::Query(request) => DatagramRequest::Query { tag, tip, cookie, offset, length, request },
             });
         }
+    }
+
+    /// Returns the machines whose hellos by datagram have had no reply.
+    pub(crate) fn list_unanswered_hellos(&self) -> impl Iterator<Item = Endpoint> {
+        let hellos = self.sent_datagrams.iter().filter(|sent| matches!(sent.subject, Subject::Hello(..)));
+        hellos.filter(|sent| !sent.has_reply).map(|sent| sent.endpoint)
     }
 
     /// Returns whether the send error of `entry` may be that of a device without a network. Its datagrams are then

@@ -214,6 +214,22 @@ fn a_lured_sync_falls_back_on_its_ticket() {
     }
 }
 
+/// The honest peers are too overloaded to answer. Each further packet would keep them so.
+#[test]
+fn a_lured_sync_asks_each_silent_peer_for_its_claim_at_most_once() {
+    let lure = SimulatedPeer { relay_fault: RelayFault::OmitAll, ..SimulatedPeer::from_prover(&LIGHTER) };
+    let peers = [vec![lure; 3], vec![start_late(&HONEST, to_duration(7000)); 7]].concat();
+    for record in run_syncs(peers, 40, shuffle_peers) {
+        assert_adopts_honest_tip(&record);
+        let claim_counts = record.peers.iter().map(|peer| {
+            let early_datagrams = peer.datagrams.iter().filter(|(time, _)| *time < to_duration(7000));
+            early_datagrams.filter(|(_, request)| matches!(request, DatagramRequest::Claim { .. })).count()
+        });
+        let counts = Vec::from_iter(claim_counts.filter(|count| *count > 0));
+        assert!(counts.iter().all(|count| *count == 1) && counts.len() <= 8, "{counts:?}");
+    }
+}
+
 #[test]
 fn a_staller_behind_tickets_is_named_and_complained_about() {
     let false_claim = build_false_claim(&HONEST, 3000, 2.0);

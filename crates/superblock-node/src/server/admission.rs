@@ -89,7 +89,7 @@ impl Admission {
         let (gate, now) = (&mut self.state.lock().gate, self.convert_time(now));
         let ticket = gate.answer_hello(now, client, source, wait_limit_ms)?;
         self.metrics.admission().record_ticket(&ticket);
-        Some((ticket, gate.is_busy(now) || gate.has_overload_mark(now, source)))
+        Some((ticket, gate.is_busy_for(now, source)))
     }
 
     pub fn admit_datagram(
@@ -122,8 +122,9 @@ impl Admission {
         self.cookie_key.create_cookie(fields, client)
     }
 
-    pub fn has_overload_mark(&self, now: Instant, client: SocketAddr) -> bool {
-        self.state.lock().gate.has_overload_mark(self.convert_time(now), self.hash_source(get_source(client)))
+    pub fn has_overload_mark(&self, now: Instant, client: SocketAddr, flags: RequestFlags) -> bool {
+        let source = self.hash_source(get_source(client));
+        self.state.lock().gate.has_overload_mark(self.convert_time(now), source, flags)
     }
 
     pub fn record_drop(&self, now: Instant, source: IpAddr) {

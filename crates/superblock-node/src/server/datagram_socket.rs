@@ -14,7 +14,10 @@ use cpu_time::ThreadTime;
 use parking_lot::Mutex;
 use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
-use superblock_wire::{Ticket, datagram::MAXIMUM_DATAGRAM_SIZE};
+use superblock_wire::{
+    Ticket,
+    datagram::{MAXIMUM_DATAGRAM_SIZE, RequestFlags},
+};
 use tokio::{io::Interest, net::UdpSocket};
 
 use super::{ServerMetrics, metrics::Event, subnets::LocalSubnets};
@@ -103,7 +106,7 @@ struct UnsentReplies {
 pub(super) struct ReplyPath {
     pub client: SocketAddr,
     pub local_ip: Option<IpAddr>,
-    pub accepts_overload_mark: bool,
+    pub flags: RequestFlags,
     /// Whether a listed monitor has authenticated the request.
     pub is_monitor: bool,
     /// The reply to a request that the gate has deferred.
@@ -122,7 +125,7 @@ impl ReplyPath {
         Self {
             client,
             local_ip,
-            accepts_overload_mark: false,
+            flags: RequestFlags::default(),
             is_monitor: false,
             ticket: None,
             is_unverified: false,

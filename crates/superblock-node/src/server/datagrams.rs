@@ -101,7 +101,7 @@ impl DatagramService {
         let Some((mut request, flags)) = DatagramRequest::decode_with_flags(datagram) else {
             return reject_datagram(DatagramOutcome::Invalid);
         };
-        path.accepts_overload_mark = flags.accepts_overload_mark;
+        path.flags = flags;
         // The kernel's filter reads only this bit.
         if request.get_cookie().is_none() && datagram.last().is_some_and(|byte| byte & LOSS_BIT != 0) {
             server.socket_load.record_priority_claim(source);
@@ -306,9 +306,7 @@ impl DatagramService {
             }
             let outcome = match reply {
                 DatagramReply::Claim { stripe, .. } => {
-                    if paths[index].accepts_overload_mark
-                        && admission.has_overload_mark(now, paths[index].client)
-                    {
+                    if admission.has_overload_mark(now, paths[index].client, paths[index].flags) {
                         set_overload_mark(&mut bytes);
                         metrics.record_events(Event::OverloadMark, 1);
                     }

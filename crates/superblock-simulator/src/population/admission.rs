@@ -86,10 +86,12 @@ impl Admission {
         self.gate.admit_connection(now, CLIENT_ADDRESS, hash_source(phone), hello.cookie)
     }
 
+    fn is_busy(&self) -> bool {
+        self.status.is_busy || self.status.hello_rate * f64::from(self.scale) >= BUSY_HELLO_RATE
+    }
+
     fn complete_status(&self, status: EntryStatus, ticket: Ticket) -> EntryStatus {
-        let is_busy =
-            self.status.is_busy || self.status.hello_rate * f64::from(self.scale) >= BUSY_HELLO_RATE;
-        EntryStatus { ticket, is_busy, ..status }
+        EntryStatus { ticket, is_busy: self.is_busy(), ..status }
     }
 
     /// Gives the responder's `reply` to `request` the gate's ticket or overload mark. Returns false if it is not sent.
@@ -112,7 +114,7 @@ impl Admission {
                 };
                 *reply = DatagramReply::Hello { tag, status: self.complete_status(status, ticket) }.encode();
             }
-            _ if self.gate.has_overload_mark(now, hash_source(phone)) => set_overload_mark(reply),
+            _ if self.is_busy() || self.gate.is_busy_for(now, hash_source(phone)) => set_overload_mark(reply),
             _ => {}
         }
         true

@@ -42,6 +42,11 @@ impl SyncState {
         endpoint.peer < self.evidence().peers().len() && self.evidence().is_marked(PeerIndex(endpoint.peer))
     }
 
+    /// Returns whether the monitors mark every machine that has answered.
+    pub(super) fn has_only_marked_answers(&self) -> bool {
+        self.table.list_answering_machines().all(|endpoint| self.is_marked(endpoint))
+    }
+
     /// Leaves the marked peers out of the draw, and stops using them as entries.
     pub(super) fn apply_marks(&mut self) {
         self.verifier.exclude_marked_peers();

@@ -110,6 +110,12 @@ impl SyncState {
         self.is_source(endpoint) && (machine.greeting.is_some() || !machine.is_busy)
     }
 
+    /// Returns whether `endpoint` is busy and has an open request that needs its admission. One admission serves all of those.
+    pub(super) fn has_data_request(&self, endpoint: Endpoint) -> bool {
+        self.table.get_machine(endpoint).is_busy
+            && self.table.entries().values().any(|entry| entry.endpoint == endpoint && entry.needs_admission)
+    }
+
     pub(super) fn is_waiting(&self, endpoint: Endpoint) -> bool {
         self.table.get_machine(endpoint).get_due_time(self.clock().elapsed()).is_some()
     }

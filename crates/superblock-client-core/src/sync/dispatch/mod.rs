@@ -192,11 +192,12 @@ impl Dispatcher {
             }
         }
         if needs_entry {
-            // The machines that are left to ask may all be dead.
+            // The machines that are left to ask may all be dead, or answer only on a connection.
             let end_time = state.evidence().policy().claim_timeout.saturating_mul(2);
-            let is_idle = state.has_answer() && !state.may_be_loaded() && !state.has_ticket();
             if self.seek_entry(state) == Admission::Exhausted
-                || (is_idle && self.scheduler.is_due(state.verifier.timeouts(), end_time))
+                || (state.has_answer()
+                    && !state.may_be_loaded()
+                    && self.scheduler.is_due(state.verifier.timeouts(), end_time))
             {
                 self.relays.record_lack_of_entries(&mut self.scheduler);
             }

@@ -2,6 +2,9 @@
 //!
 //! On an idle network each claim is first asked for directly. A lost one, and every one on a loaded network, goes into one request to a
 //! *source*. Its answer tells a dead peer from a lossy link: only a claim that it omits gets the full attempt, and only once the sync has a quorum.
+//!
+//! Without a quorum, the silent peers may all be overloaded and the source hostile. Each is then asked at most once, and the sync
+//! looks for another entry: one answered hello ends its repeats with a ticket. See `journal/admission.md`.
 
 use std::time::Duration;
 
@@ -14,6 +17,7 @@ use super::{
     state::{Purpose, SyncState},
 };
 use crate::{
+    requests::Entry,
     scheduler::{Need, Priority, Scheduler},
     sync::{Transport, plan::Plan},
 };
@@ -21,7 +25,7 @@ use crate::{
 /// A relay starts a batch at this interval, and then waits for a silent peer for at most [`PEER_TIMEOUT`].
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 const PEER_TIMEOUT: Duration = Duration::from_millis(400);
-/// The most relay requests for one claim, and the most unanswered ones to one source.
+/// The most relay requests for one claim once the sync has a quorum, and the most to one source.
 const REQUEST_LIMIT: usize = 3;
 const SOURCE_REQUEST_LIMIT: usize = 2;
 
@@ -31,8 +35,9 @@ struct Relay {
     source: Endpoint,
     /// The requests for claims that it stands in for.
     claim_ids: Vec<RequestId>,
-    /// Once it has ended, whether its omissions show that those peers are silent.
-    is_credible: Option<bool>,
+    has_ended: bool,
+    /// Whether its omissions show that those peers are silent.
+    is_credible: bool,
 }
 
 /// How far the relays have got with a claim.
@@ -40,7 +45,7 @@ struct Relay {
 enum Stage {
     Pending,
     Omitted,
-    /// They have shown nothing about its peer, and no further one is asked.
+    /// They have shown nothing about its peer.
     Failed,
 }
 
@@ -48,10 +53,10 @@ enum Stage {
 pub(super) struct Relays {
     relays: Vec<Relay>,
     has_started: bool,
-    has_seen_load: bool,
-    /// The claims whose stage is [`Stage::Failed`], and those that lacked a source in the last step.
+    /// Whether the search for a further entry has ended without a sign of load.
+    lacks_entries: bool,
+    /// The claims whose stage is [`Stage::Failed`].
     failed_ids: Vec<RequestId>,
-    sourceless_ids: Vec<RequestId>,
 }
 
 /// A relay cannot ask one particular machine, and its claims have no known tips.
@@ -72,13 +77,24 @@ fn is_idle_behind_proxy(state: &SyncState) -> bool {
     state.options.transport == Transport::Proxy && state.has_answer() && !state.may_be_loaded()
 }
 
+/// Returns whether a hello has been lost on a link that carries datagrams. Under an overload only hostile machines answer at once.
+/// A new phone's list may be years old, and a further address of a peer is often of a family that the link drops.
+fn suspects_overload(state: &SyncState) -> bool {
+    let is_only_machine = |endpoint: Endpoint| {
+        state.evidence().peers().get(endpoint.peer).is_none_or(|peer| peer.windows.len() == 1)
+    };
+    state.options.has_used_datagrams
+        && state.table.has_datagram_answer()
+        && state.table.list_unanswered_hellos().any(is_only_machine)
+}
+
 impl Relays {
     fn list_relays(&self, id: RequestId) -> impl Iterator<Item = &Relay> + Clone {
         self.relays.iter().filter(move |relay| relay.claim_ids.contains(&id))
     }
 
     fn get_stage(&self, id: RequestId) -> Stage {
-        if self.list_relays(id).any(|relay| relay.is_credible == Some(true)) {
+        if self.list_relays(id).any(|relay| relay.is_credible) {
             Stage::Omitted
         } else if self.failed_ids.contains(&id) {
             Stage::Failed
@@ -89,37 +105,28 @@ impl Relays {
 
     /// Judges the requests that have ended, and marks the peers that they show to be silent.
     pub(super) fn record_answers(&mut self, state: &mut SyncState) {
-        // The idle machines are heard first. Their omissions say nothing once others turn out to be busy.
-        if state.may_be_loaded() && !std::mem::replace(&mut self.has_seen_load, true) {
-            self.relays.retain(|relay| relay.is_credible.is_none());
-            self.failed_ids.clear();
-        }
         // A request that has got a ticket is opened again once that is due.
         let is_deferred =
             |relay: &mut Relay| state.table.entries().get(&relay.id).is_some_and(|entry| entry.is_deferred);
         for relay in Vec::from_iter(self.relays.extract_if(.., is_deferred)) {
             state.cancel_requests(|_, id, _| id == relay.id);
         }
-        for relay in self.relays.iter_mut().filter(|relay| relay.is_credible.is_none()) {
-            if state.table.entries().get(&relay.id).is_some_and(|entry| !entry.has_failed()) {
-                continue;
+        let may_be_loaded = state.may_be_loaded();
+        for relay in &mut self.relays {
+            if !relay.has_ended && state.table.entries().get(&relay.id).is_none_or(Entry::has_failed) {
+                state.cancel_requests(|_, id, _| id == relay.id);
+                relay.has_ended = true;
             }
-            state.cancel_requests(|_, id, _| id == relay.id);
             let count = state.evidence().claims().iter().filter(|claim| claim.request == relay.id).count();
-            let has_most_claims = 2 * count > relay.claim_ids.len();
-            // Under an overload, hostile entries lure most calls with a shorter wait.
-            if !has_most_claims && state.has_ticket() && !state.has_quorum() {
-                state.entries.reject_entry(relay.source);
-                relay.claim_ids.clear();
-            }
             // An idle node on a fork has a reason to omit the claims of loaded ones, and an overloaded one loses most.
             let is_busy = state.table.get_machine(relay.source).is_busy;
-            relay.is_credible = Some(
-                has_most_claims || !state.may_be_loaded() || (is_busy && 4 * count >= relay.claim_ids.len()),
-            );
+            let length = relay.claim_ids.len();
+            relay.is_credible =
+                relay.has_ended && (!may_be_loaded || 2 * count > length || (is_busy && 4 * count >= length));
         }
+        let is_held = suspects_overload(state) && !state.has_quorum();
         let claims = state.list_requests().filter(|(id, entry, _)| {
-            entry.is_sent()
+            (entry.is_sent() || is_held)
                 && self.get_stage(*id) == Stage::Omitted
                 && (entry.flight_count > 1 || !state.is_in_flight(*id))
                 && !state.evidence().peers()[entry.endpoint.peer].has_answered()
@@ -145,7 +152,8 @@ impl Relays {
         });
         let ids = Vec::from_iter(claims.map(|(id, ..)| id));
         let (mut direct_count, mut relayed_ids) = (self.count_direct_requests(state), Vec::new());
-        let mut direct_ids = Vec::new();
+        let (has_quorum, may_be_loaded, mut direct_ids) =
+            (state.has_quorum(), state.may_be_loaded(), Vec::new());
         for &id in &ids {
             let is_relayable = is_relayable(state, plan, id);
             let is_sent = state.table.entries()[&id].is_sent();
@@ -156,23 +164,30 @@ impl Relays {
                 state.table.entries()[&id].flight_count > 1
                     || (is_sent && scheduler.is_due(state.verifier.timeouts(), state.find_loss_time(id)))
             };
-            if is_relayable && !self.failed_ids.contains(&id) && (!is_direct || is_lost()) {
+            if is_relayable && !(has_quorum && self.failed_ids.contains(&id)) && (!is_direct || is_lost()) {
                 relayed_ids.push(id);
             }
         }
         let needs_entry = self.send_relay_request(state, scheduler, relayed_ids);
-        let has_quorum = state.has_quorum();
+        // An answer over Noise shows that peers which are silent by datagram need not be overloaded.
+        let may_repeat =
+            has_quorum || (!may_be_loaded && (self.lacks_entries || state.table.has_fallback_answer()));
         let select_priority = |id: RequestId| {
             let (entry, is_direct) = (&state.table.entries()[&id], direct_ids.contains(&id));
-            let stage = if is_relayable(state, plan, id) { self.get_stage(id) } else { Stage::Omitted };
-            let priority = match stage {
+            let (machine, is_relayable) =
+                (state.table.get_machine(entry.endpoint), is_relayable(state, plan, id));
+            let is_idle = machine.answered_at.is_some() && !machine.is_busy;
+            let priority = match if is_relayable { self.get_stage(id) } else { Stage::Omitted } {
                 _ if is_unreachable || (is_direct && state.table.prefers_stream(entry)) => Priority::Timed,
                 Stage::Omitted if has_quorum => Priority::Timed,
-                Stage::Failed if has_quorum && !state.may_be_loaded() => Priority::Timed,
+                Stage::Failed if has_quorum && !may_be_loaded => Priority::Timed,
                 Stage::Pending if !is_direct => return None,
-                Stage::Pending if !has_quorum => Priority::Once,
-                _ if is_direct || is_idle_behind_proxy(state) => Priority::Normal,
-                _ => Priority::Fallback,
+                Stage::Pending if !has_quorum || may_be_loaded => Priority::Once,
+                _ if is_idle || !is_relayable || is_idle_behind_proxy(state) => Priority::Normal,
+                _ if may_repeat && is_direct => Priority::Normal,
+                Stage::Omitted if !may_repeat && suspects_overload(state) => return None,
+                _ if !is_direct => Priority::Fallback,
+                _ => Priority::Once,
             };
             Some((id, priority))
         };
@@ -182,7 +197,9 @@ impl Relays {
     /// Returns how many of the unsent requests go directly to their peers. The entry counts as one direct peer.
     fn count_direct_requests(&mut self, state: &SyncState) -> usize {
         let (options, has_started) = (&state.options, std::mem::replace(&mut self.has_started, true));
-        let is_idle = state.table.has_datagram_answer() && !state.may_be_loaded() && self.relays.is_empty();
+        let is_idle = state.table.has_datagram_answer()
+            && self.relays.is_empty()
+            && !(state.may_be_loaded() || suspects_overload(state) || state.has_only_marked_answers());
         match (options.direct_peer_count >= options.peer_count, has_started) {
             (true, false) if !state.starts_with_hello() => usize::MAX,
             (true, false) if is_idle_behind_proxy(state) && state.list_entries().next().is_none() => {
@@ -201,11 +218,11 @@ impl Relays {
         scheduler: &mut Scheduler,
         mut ids: Vec<RequestId>,
     ) -> bool {
+        let (has_quorum, may_be_loaded) = (state.has_quorum(), state.may_be_loaded());
         // A second source can still bring an omitted claim before its window closes.
-        let omission_limit = if state.may_be_loaded() { 1 } else { 2 };
+        let omission_limit = if may_be_loaded { 1 } else { 2 };
         ids.retain(|id| {
-            self.list_relays(*id).filter(|relay| relay.is_credible.is_some()).count() < omission_limit
-                || (self.get_stage(*id) == Stage::Pending && state.may_be_loaded())
+            !has_quorum || self.list_relays(*id).filter(|relay| relay.is_credible).count() < omission_limit
         });
         ids.sort_by_key(|id| self.list_relays(*id).count());
         let is_new = |id: &RequestId| self.get_stage(*id) == Stage::Pending;
@@ -213,21 +230,27 @@ impl Relays {
             ids.retain(is_new);
         }
         ids.truncate(MAXIMUM_RELAYED_PEERS);
-        self.sourceless_ids.clear();
         let Some(&first_id) = ids.first() else { return false };
         let open_relays =
             self.list_relays(first_id).filter(|relay| state.table.entries().contains_key(&relay.id));
         let (requests, sources): (Vec<_>, Vec<_>) = open_relays.map(|relay| (relay.id, relay.source)).unzip();
-        let request_count = self.list_relays(first_id).count();
-        let source = self.select_source(state, first_id).filter(|_| request_count < REQUEST_LIMIT);
-        let is_hedge = source.is_some_and(|source| !sources.contains(&source)) && !state.may_be_loaded();
+        let used_sources = Vec::from_iter(self.list_relays(first_id).map(|relay| relay.source));
+        let source =
+            self.select_source(state, first_id).filter(|_| !has_quorum || used_sources.len() < REQUEST_LIMIT);
+        let is_hedge = source.is_some_and(|source| !sources.contains(&source)) && !may_be_loaded;
         let service_time = if is_hedge { BATCH_INTERVAL } else { BATCH_INTERVAL + PEER_TIMEOUT };
         let priority = if self.relays.is_empty() { Priority::Normal } else { Priority::Fallback };
         let need = Need { requests: &requests, candidates: source.as_slice(), priority, service_time };
         scheduler.serve_need(state, need, |state, source| {
             let peers = ids.iter().map(|id| PeerIndex(state.table.entries()[id].endpoint.peer));
             let id = state.open_relay_request(source, &peers.collect());
-            self.relays.push(Relay { id, source, claim_ids: ids.clone(), is_credible: None });
+            self.relays.push(Relay {
+                id,
+                source,
+                claim_ids: ids.clone(),
+                has_ended: false,
+                is_credible: false,
+            });
             id
         });
         let timeouts = state.verifier.timeouts();
@@ -236,24 +259,32 @@ impl Relays {
         if source.is_some() || !scheduler.is_due(timeouts, late_times.max().unwrap_or_default()) {
             return false;
         }
-        for source in sources {
+        // An entry that has admitted the sync has left room for its claims, and a ticket is a reason to wait.
+        let is_admitted = used_sources.iter().any(|source| state.table.get_machine(*source).is_busy);
+        let has_failed = has_quorum
+            || (!state.has_ticket()
+                && (is_admitted
+                    || (!may_be_loaded && (self.lacks_entries || used_sources.len() >= REQUEST_LIMIT))));
+        let is_unsent = |id: &RequestId| match self.get_stage(*id) {
+            Stage::Pending => has_failed,
+            Stage::Omitted => !suspects_overload(state),
+            Stage::Failed => true,
+        } && !state.table.entries()[id].is_sent();
+        let needs_entry = !has_quorum
+            && (may_be_loaded || !self.lacks_entries)
+            && !ids.iter().any(is_unsent)
+            && !state.is_claim_imminent();
+        ids.retain(|id| has_failed && !self.failed_ids.contains(id));
+        self.failed_ids.extend(ids);
+        for source in if needs_entry { used_sources } else { sources } {
             state.entries.reject_entry(source);
         }
-        ids.retain(|id| self.get_stage(*id) == Stage::Pending);
-        let has_ended = request_count >= REQUEST_LIMIT
-            || self.list_relays(first_id).any(|relay| relay.is_credible.is_some());
-        if (state.is_queued() && !state.has_quorum()) || !(has_ended || state.has_quorum()) {
-            self.sourceless_ids = ids;
-        } else {
-            self.failed_ids.extend(ids);
-        }
-        !self.sourceless_ids.is_empty()
+        needs_entry
     }
 
     /// Lets the claims that have found no source go directly, because no further machine becomes an entry.
     pub(super) fn record_lack_of_entries(&mut self, scheduler: &mut Scheduler) {
-        if !self.sourceless_ids.is_empty() {
-            self.failed_ids.append(&mut self.sourceless_ids);
+        if !std::mem::replace(&mut self.lacks_entries, true) {
             scheduler.wake_at(Duration::ZERO);
         }
     }
@@ -261,12 +292,15 @@ impl Relays {
     /// Returns the source for the next request for the claim `id`: an entry, and then others at random. A hostile peer can always be the fastest.
     fn select_source(&self, state: &mut SyncState, id: RequestId) -> Option<Endpoint> {
         let list_relays = |source| self.list_relays(id).filter(move |relay| relay.source == source);
-        // With a ticket to fall back on, an entry gets no second request.
-        let limit = if state.has_ticket() { 1 } else { SOURCE_REQUEST_LIMIT };
+        // A busy machine that has not admitted the sync would only add a ticket.
+        let needs_room = state.has_ticket() || (state.may_be_loaded() && !state.has_quorum());
         let mut sources = Vec::from_iter(state.table.machines().keys().copied().filter(|source| {
-            (if state.is_queued() { state.has_room(*source) } else { state.is_source(*source) })
+            // An overload explains a busy source's silence or omissions.
+            let is_busy = state.table.get_machine(*source).is_busy;
+            let limit = if needs_room && !is_busy { 1 } else { SOURCE_REQUEST_LIMIT };
+            (if needs_room { state.has_room(*source) } else { state.is_source(*source) })
                 && list_relays(*source).count() < limit
-                && list_relays(*source).all(|relay| relay.is_credible.is_none())
+                && list_relays(*source).all(|relay| !relay.has_ended || (is_busy && !relay.is_credible))
         }));
         sources.shuffle(&mut state.generator);
         sources.into_iter().min_by_key(|source| {
@@ -278,6 +312,7 @@ impl Relays {
                 state.may_be_loaded() && !machine.is_busy,
                 list_relays(*source).count() * usize::from(!state.may_be_loaded()),
                 machine.greeting.is_none(),
+                !state.has_data_request(*source),
             )
         })
     }

@@ -333,6 +333,7 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
             machine.is_slow,
             !state.has_room(*endpoint),
             !state.is_source(*endpoint),
+            !state.has_data_request(*endpoint),
             !state.table.has_idle_connection(*endpoint),
             machine.answered_rounds.is_empty(),
             claim.is_none_or(|claim| Some(endpoint.replica) != claim.replica),
