@@ -73,6 +73,8 @@ pub(crate) struct EntrySearch {
     start_unix_time: Option<u64>,
     /// The factor for the backoff of the last hedge, unless that is one of the first.
     jitter: f64,
+    spread: f64,
+    has_report: bool,
     rejected_machines: BTreeSet<Endpoint>,
 }
 
@@ -95,6 +97,8 @@ impl EntrySearch {
             signing_keys: list.peers.iter().map(|peer| peer.signing_key).collect(),
             start_unix_time,
             jitter: 1.0,
+            spread: generator.random(),
+            has_report: false,
             rejected_machines: BTreeSet::new(),
         }
     }
@@ -215,7 +219,13 @@ impl EntrySearch {
             {
                 self.second_hello_count += 1;
             }
+            let is_postponed = self.second_hello_count < limit && (crate::kn('A') || (crate::kn('R') && self.has_report)) && {
+                let time = queued_at + ((due_time - queued_at) / 2).min(Duration::from_secs(6)).mul_f64(self.spread);
+                let timeouts = requester.split_mut().1.timeouts_mut();
+                !scheduler.is_due(timeouts, timeouts.clock().now() + time.saturating_sub(now))
+            };
             if self.second_hello_count < limit
+                && !is_postponed
                 && self.send_hellos(requester, scheduler, deadline, Some((due_time - now) / 2))
             {
                 return Admission::Pending;
@@ -244,6 +254,7 @@ impl EntrySearch {
             report
                 .verify(self.signing_keys.get(witness.peer)?.as_ref()?, self.start_unix_time? + now.as_secs())
         });
+        self.has_report |= wait.is_some();
         wait.filter(|wait| *wait >= minimum_wait).inspect(|_| self.order.record_choice(witness)).is_some()
     }
 
@@ -274,7 +285,7 @@ impl EntrySearch {
     ) -> bool {
         let (table, ids, profile) = (&*requester.split_mut().0, self.hello_ids.clone(), scheduler.profile());
         // A new phone's list may be years old, and one live peer can replace it.
-        let is_new = !profile.has_used_datagrams && !profile.defers_datagrams && table.status_count() == 0;
+        let is_new = !crate::kn('B') && !profile.has_used_datagrams && !profile.defers_datagrams && table.status_count() == 0;
         let compute_backoff = |hedge_count: usize| {
             let index = hedge_count.min(BACKOFF_MILLISECONDS.len() - 1);
             let backoff = Duration::from_millis(BACKOFF_MILLISECONDS[index] << (hedge_count - index).min(16));

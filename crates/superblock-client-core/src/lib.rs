@@ -17,3 +17,8 @@ pub mod wallet;
 mod websocket_search;
 
 pub use requests::{Action, Allowance, ConnectionId, Input, StateMachine, Tickets, Traffic, TrafficBudget};
+
+pub(crate) fn kn(c: char) -> bool {
+    static K: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("KN").unwrap_or_default());
+    K.contains(c)
+}

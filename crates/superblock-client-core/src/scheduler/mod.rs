@@ -421,7 +421,7 @@ impl Scheduler {
             (true, true, true) => CARRIER_LOSS_COUNT - 1,
             _ => CARRIER_LOSS_COUNT,
         };
-        let is_due = loss_count > u32::from(is_udp_proven)
+        let is_due = !crate::kn('N') && loss_count > u32::from(is_udp_proven || crate::kn('C'))
             && (self.repeat_count >= interval || self.scattered_count >= SCATTERED_LOSS_COUNT);
         if is_due {
             (self.repeat_count, self.scattered_count, self.has_added_carrier) = (0, 0, true);
