@@ -35,6 +35,8 @@ So a loaded network keeps the last, which is the old protection, and T43 and L7 
 about 40 variants of the last row gave 5,660 to 6,180 syncs/s against a test's floor of 6,000. The chosen one, which repeats a control after the retransmission timeout, passes within that noise.
 One busy node suffices for it, because the idle side of a fork hides the load: that case carried 1,267 syncs/s without this, and 1,627 with it.
 
+On real processes, the quick overload at five times the capacity verified 100%, 96% and 69% before, and 82%, 100% and 100% after. The quick faults verified 39% and 44% before, and 51% and 54% after.
+
 ## Wrong guesses
 
 - The expiry time moved with each repeated datagram once the attempt was complete. On a link with 1 s of delay, no control was ever late enough.
@@ -42,6 +44,9 @@ One busy node suffices for it, because the idle side of a fork hides the load: t
 - A denied datagram reset the series of controls, so a connect from before a firewall's block was never replaced.
 - The floor replaced the windows while no *peer* had answered directly. That is the normal state with a listed entry, so an outage after its relay let compromised monitors
   adopt a fork at 4.65 s. It now applies only while no node has answered by UDP or TCP, and after a full attempt.
+- A connect resolved its IP address again. Without a route, the query for a NAT64 prefix then counted as a pending connect, and a fork won.
+- A failed lookup was repeated only for an action. After its route had returned, the floor could replace the window of a listed IP address.
+- A late claim without timeouts was dropped after one hedge delay, although its rounds start with a connect. An honest one now gets two.
 
 ## What stays
 
