@@ -173,3 +173,47 @@ The first three rows together made that plain overload worse (92%, then 68%), un
 
 **Limit.** A phone cannot check its first entry's "idle". With 35% hostile entries that costs the honest peers 4.7 packets for each phone instead of 1.3, which fills the tunnel at about 4.5 times the capacity.
 Taking all claims by relay would end that, at a relay's delay on an idle network. Listed entries and `direct_peer_count` 1 do so.
+
+## Final comparison with 0.4.0
+
+`scripts/measure-overload EXECUTABLE CASE --quick`, 36e062b2 (0.4.0) and 86d6ce5c alternately, three runs each, as release builds on an otherwise idle virtual machine with 32 AMD EPYC cores.
+A run's cases ran at once, each on its own 3 cores: seven for 0.4.0 and ten for 86d6ce5c. Each commit ran its own nodes and wallets, and 86d6ce5c ran the hostile nodes and the checker for both.
+
+Loads are multiples of 240 calls/s, or of 110 with the fork. An overload lasts 10 s and has `--timeout 60`, and `faults` has `--recovery 75`. Cells list the runs in order.
+A p99 covers only the verified syncs. Goodput is the mean until 95% of them have ended.
+
+| case | figure | 0.4.0 | 86d6ce5c |
+|---|---|---|---|
+| capacity | calls/s | 221, 221, 240 | 309, 398, **221** |
+| capacity with the fork | calls/s | 110, 101, 110 | 110, 120, 120 |
+| 2x | verified % | 94.61, 93.18, 94.69 | 100, 100, 100 |
+| | p99 s | 51.3, 53.3, 54.1 | 1.3, 3.8, 2.3 |
+| | goodput/s | 90, 83, 84 | 476, 424, 457 |
+| 5x | verified % | 1.55, 1.69, 1.24 | 99.91, 100, 100 |
+| | p99 s | 60.0, 60.0, 60.1 | 32.8, 22.2, 23.5 |
+| | goodput/s | 3, 3, 2 | 342, 392, 404 |
+| 10x | verified % | 0.10, 0.00, 0.10 | **0.00, 0.01, 0.04** |
+| | goodput/s | 0, 0, 0 | **0, 0, 0** |
+| | ready nodes afterwards, of 10 | 10, 10, 10 | **0**, 10, **0** |
+| 2x with the fork | verified % | 98.64, 99.81, 99.08 | 100, 100, 100 |
+| | p99 s | 50.1, 37.3, 50.0 | 17.6, 16.3, 20.1 |
+| | goodput/s | 45, 65, 46 | 107, 104, 97 |
+| 5x with monitors | verified % | | 100, 99.98, **35.05** |
+| | p99 s | | 34.7, 42.1, **59.6** |
+| | goodput/s | | 319, 278, **60** |
+| 3x with hostile entries | verified % | | 99.71, 99.99, 99.83 |
+| | p99 s | | 20.4, 19.8, 21.0 |
+| | goodput/s | | 310, 305, 306 |
+| 3x with `retry no-udp` | verified % | | 100, 100, 100 |
+| | p99 s | | 18.4, 19.2, 22.1 |
+| | goodput/s | | 312, 308, 268 |
+| faults at 0.7x | verified % | 11.92, 11.67, 10.88 | 73.93, 79.71, 78.85 |
+| | p99 s | 29.6, 29.6, 29.6 | 28.1, 27.9, 28.1 |
+| | recovery after the faults, s | none within 75 in any run | 30, 30, 30 |
+
+The checker found no violation and no hostile tip in the 51 measurements. Except at 10x, every honest node was ready afterwards.
+
+The ratio of the median capacities is 1.4, and 1.1 with the fork. [packets](packets.md#capacity) measured 2.1 and 1.3 for an earlier build, and the cause of the difference is unknown.
+One step of 5 s can decide the search: the third run failed at 240 calls/s with a p99 of 1.08 s, and so tried no higher load.
+
+Both commits collapse at 10x. In `faults`, 86d6ce5c verifies almost no phone within 10 s for 35 s from the faults' start.
