@@ -177,6 +177,7 @@ Taking all claims by relay would end that, at a relay's delay on an idle network
 ## Final comparison with 0.4.0
 
 `scripts/measure-overload EXECUTABLE CASE --quick`, 36e062b2 (0.4.0) and 86d6ce5c alternately, three runs each, as release builds on an otherwise idle virtual machine with 32 AMD EPYC cores.
+86d6ce5c was rebased to 5beae234, which differs only in Markdown files.
 A run's cases ran at once, each on its own 3 cores: seven for 0.4.0 and ten for 86d6ce5c. Each commit ran its own nodes and wallets, and 86d6ce5c ran the hostile nodes and the checker for both.
 
 Loads are multiples of 240 calls/s, or of 110 with the fork. An overload lasts 10 s and has `--timeout 60`, and `faults` has `--recovery 75`. Cells list the runs in order.
