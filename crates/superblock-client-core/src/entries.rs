@@ -284,7 +284,12 @@ impl EntrySearch {
             let hedge_count = hedge_count + usize::from(is_sparse) * hedge_count.saturating_sub(3);
             let index = hedge_count.min(BACKOFF_MILLISECONDS.len() - 1);
             let backoff = Duration::from_millis(BACKOFF_MILLISECONDS[index] << (hedge_count - index).min(16));
-            backoff.min(deadline / 3).mul_f64(if hedge_count > 2 { self.jitter } else { 1.0 })
+            // The first hedges leave a short timeout room for a newer list and a second sync.
+            if hedge_count > 2 {
+                backoff.min(deadline / 3).mul_f64(self.jitter)
+            } else {
+                backoff.min(deadline / 5)
+            }
         };
         let (count, service_time) = match (wait_limit, is_new) {
             (Some(_), _) => (1, Duration::ZERO),
