@@ -218,3 +218,6 @@ The ratio of the median capacities is 1.4, and 1.1 with the fork. [packets](pack
 One step of 5 s can decide the search: the third run failed at 240 calls/s with a p99 of 1.08 s, and so tried no higher load.
 
 Both commits collapse at 10x. In `faults`, 86d6ce5c verifies almost no phone within 10 s for 35 s from the faults' start.
+
+On idle cores of another machine, with eight instances at once and no link-time optimization, a25ebcb7 had capacities of 432, 309 and 432. The build before the window rule had 398, 470 and 512, and 0.4.0 had 261 and 240.
+So the window rule or the pause may cost capacity, but the search is too noisy to tell. There a25ebcb7 recovered from overlapping faults at 400 syncs/s in three runs of three, and from an overload under the fork in one of one.
