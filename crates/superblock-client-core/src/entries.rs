@@ -14,10 +14,10 @@ use superblock_wire::{
 };
 
 use crate::{
+    candidates::CandidateList,
     entry_order::EntryOrder,
-    requests::{PlainRequest, Protocol, RequestTable},
-    scheduler::{BUSY_DELAY, Need, Priority, Requester, Scheduler},
-    sync::CandidateList,
+    requests::{BUSY_DELAY, PlainRequest, Protocol, RequestTable},
+    scheduler::{Need, Priority, Requester, Scheduler},
 };
 
 /// The most hellos in one hedge of a new phone.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::{Rng, seq::SliceRandom};
 use superblock_verifier::Endpoint;
 
-use crate::sync::CandidateList;
+use crate::candidates::CandidateList;
 
 /// The machines of listed entries that are asked before the peers, which thus follow soon even if all of those are hostile.
 const LISTED_MACHINE_LIMIT: usize = 3;

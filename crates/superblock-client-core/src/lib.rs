@@ -4,6 +4,7 @@
 //! Wallets use `superblock-client`. This crate's API can change in any release.
 
 pub mod call;
+mod candidates;
 mod entries;
 mod entry_order;
 mod json;

@@ -9,11 +9,10 @@ use rand::{Rng, seq::SliceRandom};
 use superblock_verifier::{Endpoint, RequestId};
 
 use crate::{
+    candidates::CandidateList,
     entries::{Admission, EntrySearch},
     requests::{PlainRequest, Protocol, RequestTable},
     scheduler::{Need, Priority, Requester, Scheduler},
-    state::State,
-    sync::CandidateList,
 };
 
 /// The silence of the other carriers before the first hello. It allows a lost datagram, and then a connection at 200 ms.
@@ -35,13 +34,6 @@ pub enum WebSocketUse {
     Preferred,
     /// At once, and no other machine is tried as the entry or gets a query, as in a browser.
     Exclusive,
-}
-
-impl WebSocketUse {
-    /// Returns the use for a call with `state`.
-    pub(crate) fn apply_state(self, state: &State) -> Self {
-        if self == Self::Fallback && state.prefers_websocket { Self::Preferred } else { self }
-    }
 }
 
 /// Its times are link times.

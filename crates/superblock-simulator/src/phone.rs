@@ -7,7 +7,10 @@ use std::{
 
 use rand::Rng;
 use strum::VariantArray;
-use superblock_client_core::sync::{Candidate, PeerMemory, draw_peers};
+use superblock_client_core::{
+    peers::{PeerMemory, draw_peers},
+    sync::Candidate,
+};
 use superblock_testkit::chains::HISTORY_END_TIME;
 use superblock_wire::PeerAddress;
 

@@ -20,8 +20,8 @@ use super::protocol::{
     Attempt, FirstMessage, PolledClaim, Reply, Round, RoundProtocol, RoundRequests, Stage,
 };
 use crate::{
-    requests::{Allowance, Carrier, Input, PlainRequest, RequestTable, TrafficBudget},
-    scheduler::{BUSY_DELAY, LinkProfile, Need, Priority, Scheduler},
+    requests::{Allowance, BUSY_DELAY, Carrier, Input, PlainRequest, RequestTable, TrafficBudget},
+    scheduler::{LinkProfile, Need, Priority, Scheduler},
     sync::{Candidate, ConnectionFailure, Transport, WebSocketUse},
 };
 

@@ -6,7 +6,11 @@ use superblock_verifier::{RequestId, Timeouts};
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 
 use super::RequestTable;
-use crate::scheduler::{BUSY_DELAY, SHORT_WAIT};
+
+/// A ticket with at most this wait is no reason to ask another machine.
+pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(500);
+/// A busy node can keep a request queued for this long.
+pub(crate) const BUSY_DELAY: Duration = Duration::from_millis(1200);
 
 impl RequestTable {
     /// Returns the time at which the last flight of `id` counts as lost.

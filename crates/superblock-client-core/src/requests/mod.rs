@@ -7,6 +7,7 @@
 
 mod admission;
 mod body;
+pub(crate) mod bucket;
 mod budget;
 mod datagrams;
 mod interface;
@@ -39,6 +40,7 @@ use superblock_wire::{
 
 pub(crate) use self::{
     admission::{Greeting, Machine},
+    loss_times::{BUSY_DELAY, SHORT_WAIT},
     plain::PlainRequest,
 };
 use self::{body::Body, datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};

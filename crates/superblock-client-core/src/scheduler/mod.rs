@@ -7,12 +7,11 @@
 //! 3. **Repeat.** Without candidates, the request with the fewest losses is repeated after a jittered, doubling timeout.
 //! 4. **Add a carrier** with every third hedge or repeat that follows no answer. Further hedges have it sooner, and so
 //!    does the first where UDP has not been shown to work.
-//! 5. **Take each hedge and repeat from the call's [`Bucket`].** Answers refill it, and time does slowly.
+//! 5. **Take each hedge and repeat from the call's [`bucket`].** Answers refill it, and time does slowly.
 //!
 //! Only a [full attempt](attempt) has a fixed schedule and takes no token. A delay here never causes a timeout. See `journal/scheduler.md`.
 
 mod attempt;
-mod bucket;
 #[cfg(test)]
 mod tests;
 
@@ -20,16 +19,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 #[cfg(test)]
 pub(crate) use attempt::find_due_time;
-pub(crate) use bucket::Bucket;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, Endpoint, RequestId, Timeouts};
 
-use crate::requests::{Carrier, Protocol, RequestTable};
+use crate::requests::{Carrier, Protocol, RequestTable, bucket};
 
-/// A ticket with at most this wait is no reason to ask another machine.
-pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(500);
-/// A busy node can keep a request queued for this long.
-pub(crate) const BUSY_DELAY: Duration = Duration::from_millis(1200);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The losses of a need after which it tries the other carrier, and between those tries.
 const CARRIER_LOSS_COUNT: u32 = 3;

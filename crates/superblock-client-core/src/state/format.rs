@@ -6,60 +6,19 @@
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use superblock_chain::{BlockReference, Consensus, Hash, Work};
-use superblock_proof::Proof;
+use superblock_chain::{Consensus, Hash};
 use superblock_wire::{decode, encode};
 
 use super::{
     SendLedger, SignedList, State,
+    fields::{ChainFields, FormatError, check_network},
     migration::{convert_version_1, convert_version_2, convert_version_3, convert_version_4},
 };
-use crate::{
-    peers::PeerMemory,
-    sync::{RememberedAudit, StoredChain},
-};
+use crate::peers::PeerMemory;
 
 const MAGIC: &[u8] = b"SBWS";
 /// The version that this release writes. It reads all earlier ones.
 pub const FORMAT_VERSION: u8 = 5;
-
-/// Why stored bytes are unusable.
-#[derive(Debug, PartialEq, Eq)]
-pub enum FormatError {
-    /// With the cause.
-    Corrupt(String),
-    /// With their version, which is unknown.
-    Version(u8),
-    /// With their genesis hash, which is that of another network.
-    Network(Hash),
-}
-
-impl<E: std::error::Error> From<E> for FormatError {
-    fn from(cause: E) -> Self {
-        Self::Corrupt(cause.to_string())
-    }
-}
-
-/// Versions 2 to 4 have the same layout.
-#[derive(Serialize, Deserialize)]
-pub(super) struct ChainFields {
-    proof_file: Vec<u8>,
-    shown_work: Work,
-    reference_difficulty: Work,
-    /// The anchor and the work.
-    audit: Option<(BlockReference, Work)>,
-}
-
-impl ChainFields {
-    pub(super) fn verify_chain(self, consensus: &Consensus) -> Result<StoredChain, FormatError> {
-        Ok(StoredChain {
-            proof: Proof::verify_file(consensus, &self.proof_file)?,
-            shown_work: self.shown_work,
-            reference_difficulty: self.reference_difficulty,
-            audit: self.audit.map(|(anchor, work)| RememberedAudit { anchor, work }),
-        })
-    }
-}
 
 /// Versions 3 and 4 differ only in their `remainder`.
 #[derive(Serialize, Deserialize)]
@@ -72,20 +31,10 @@ struct Body<L> {
     remainder: L,
 }
 
-pub(super) fn check_network(genesis_hash: Hash, consensus: &Consensus) -> Result<(), FormatError> {
-    if genesis_hash == consensus.genesis().hash { Ok(()) } else { Err(FormatError::Network(genesis_hash)) }
-}
-
 pub(super) fn encode_state(state: &State, ledger: &SendLedger, consensus: &Consensus) -> Vec<u8> {
-    let chain = state.chain.as_ref().map(|chain| ChainFields {
-        proof_file: chain.proof.encode_file(),
-        shown_work: chain.shown_work,
-        reference_difficulty: chain.reference_difficulty,
-        audit: chain.audit.as_ref().map(|audit| (audit.anchor, audit.work)),
-    });
     let body = Body {
         genesis_hash: consensus.genesis().hash,
-        chain,
+        chain: state.chain.as_ref().map(ChainFields::new),
         peer_memory: state.peer_memory.clone(),
         peer_list: state.peer_list.clone(),
         is_udp_blocked: state.is_udp_blocked,

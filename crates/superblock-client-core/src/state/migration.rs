@@ -9,7 +9,7 @@ use superblock_wire::{PublicKey, SigningKey};
 
 use super::{
     BlockId, FormatError, SendLedger, Sends, SentPayment, SignedList, State, StoredSend,
-    format::{ChainFields, check_network},
+    fields::{ChainFields, check_network},
 };
 use crate::{
     peers::FaultRecord,

@@ -1,5 +1,6 @@
 //! What a client keeps between calls. [`StateTracker`] converts it from and to the bytes that a driver stores.
 
+mod fields;
 mod format;
 mod known_sends;
 mod ledger;
@@ -11,7 +12,8 @@ mod sends;
 mod stored_send;
 mod tracker;
 
-pub use format::{FORMAT_VERSION, FormatError};
+pub use fields::FormatError;
+pub use format::FORMAT_VERSION;
 pub use known_sends::KnownStableSends;
 pub use ledger::{LedgerChanges, SendLedger};
 pub(crate) use list_rules::ListRequirement;
@@ -25,7 +27,10 @@ use superblock_chain::Hash;
 use superblock_wire::{NetworkFile, SignedPeerList, SigningKey};
 pub use tracker::{Snapshot, StateTracker};
 
-use crate::{peers::PeerMemory, sync::StoredChain};
+use crate::{
+    peers::PeerMemory,
+    sync::{StoredChain, WebSocketUse},
+};
 
 /// What a sync starts from.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -90,6 +95,15 @@ fn merge_field<T: Clone + PartialEq>(ours: &mut T, base: &T, theirs: &T) {
 }
 
 impl State {
+    /// Returns the use of WebSockets for a call whose option is `configured`.
+    pub(crate) fn select_websocket_use(&self, configured: WebSocketUse) -> WebSocketUse {
+        if configured == WebSocketUse::Fallback && self.prefers_websocket {
+            WebSocketUse::Preferred
+        } else {
+            configured
+        }
+    }
+
     /// Takes the changes that other processes made to the file between `base` and `current`, but no
     /// lighter chain and no older list. What the file held before, only a sync of this client replaces.
     pub fn merge_changes(&mut self, base: &Self, current: &Self, publisher: Option<ListPublisher>) {

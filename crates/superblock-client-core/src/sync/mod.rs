@@ -5,19 +5,20 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `plan` | what to ask next: screens, the fork search, audits, further peers |
+//! | `planner` | what to ask next: screens, the fork search, audits, further peers |
+//! | `plan`, `openings` | the planner's result, and its division into requests |
 //! | `dispatch` | which machines get those requests |
 //! | `crate::entries` | which machine admits the call |
 //! | `crate::scheduler` | when each request is sent, and by which carrier |
 
-mod candidates;
 mod dispatch;
+mod openings;
 mod options;
 mod plan;
+mod planner;
 
 use std::time::Duration;
 
-pub use candidates::CandidateList;
 pub use dispatch::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
 pub use options::{SyncOptions, Transport};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -33,10 +34,11 @@ use superblock_wire::{Response, datagram::Nonce};
 use self::{
     dispatch::{Dispatcher, Preparation, SyncState},
     plan::Plan,
+    planner::build_plan,
 };
 use crate::requests::TrafficBudget;
 pub use crate::{
-    peers::{PeerMemory, draw_peers},
+    candidates::CandidateList,
     requests::{Action, ConnectionId, Input, StateMachine},
     websocket_search::WebSocketUse,
 };
@@ -332,7 +334,7 @@ impl SyncMachine {
         if let Some(policy) = &mut self.random_policy {
             self.is_draw_pending &= !policy.draw_mistake();
             if !self.is_draw_pending {
-                return self.dispatcher.run_random_step(&mut self.state, policy);
+                return self.dispatcher.run_random_step(&mut self.state, policy, build_plan);
             }
         }
         if self.is_draw_pending {
@@ -349,7 +351,7 @@ impl SyncMachine {
         self.state.verifier.expire_requests();
         self.state.update_machines();
         if has_news {
-            self.plan = self.dispatcher.replace_plan(&mut self.state);
+            self.plan = self.dispatcher.replace_plan(&mut self.state, build_plan);
         }
         let result = self.plan.result.take();
         if result.is_none() {

@@ -61,7 +61,7 @@ impl<'a, P: Platform> Queries<'a, P> {
     pub(super) fn with_state(self, state: &State) -> Self {
         let is_blocked = state.is_udp_blocked && self.transport == Transport::Datagrams;
         let transport = if is_blocked { Transport::Streams } else { self.transport };
-        Self { transport, websocket_use: self.websocket_use.apply_state(state), ..self }
+        Self { transport, websocket_use: state.select_websocket_use(self.websocket_use), ..self }
     }
 
     /// Returns the peers for the queries after a sync with `reports`. With monitors, the draw cannot continue.

@@ -88,7 +88,7 @@ impl<P: Platform> Wallet<P> {
         let mut options = self.build_sync_options(deadline);
         options.peer_count = options.peer_count.saturating_add(additional_peer_count);
         options.direct_peer_count = options.direct_peer_count.saturating_add(additional_peer_count);
-        options.websocket_use = options.websocket_use.apply_state(state);
+        options.websocket_use = state.select_websocket_use(options.websocket_use);
         options.has_used_datagrams |= state.chain.is_some() && !state.is_udp_blocked;
         options.has_used_datagrams &= !self.has_changed_network.swap(false, Ordering::Relaxed);
         if state.is_udp_blocked && self.platform.select_transport(options.transport) == Transport::Datagrams {

@@ -11,10 +11,9 @@ use superblock_verifier::{
 };
 use superblock_wire::message::shorten_hash;
 
-use super::state::{Purpose, SyncState};
+use super::state::{MachineStatus, Purpose, SyncState};
 use crate::{
-    requests::Entry,
-    scheduler::{BUSY_DELAY, SHORT_WAIT},
+    requests::{BUSY_DELAY, Entry, SHORT_WAIT},
     sync::{
         Transport,
         plan::{ProofExtent, may_extend},
@@ -50,26 +49,6 @@ pub(in crate::sync) struct OpenRound {
     pub(in crate::sync) is_timely: bool,
     /// The time from which it can time out at the earliest.
     pub(in crate::sync) first_attempt_at: Option<Duration>,
-}
-
-#[derive(Debug, Default)]
-pub(in crate::sync) struct MachineStatus {
-    /// Whether a request to it has been overdue.
-    pub(in crate::sync) is_overdue: bool,
-    /// Whether that was a round, or a claim whose delay lost datagrams do not explain.
-    pub(in crate::sync) is_slow: bool,
-    /// The longest time for which one has been open after its first connection attempt.
-    pub(super) longest_delay: Duration,
-    /// The latest request for its claim, and the time at which that was opened.
-    pub(in crate::sync) claim_request: Option<(RequestId, Duration)>,
-    /// The number of times that it has been asked again for its known tips.
-    pub(in crate::sync) known_tip_refresh_count: u32,
-    pub(super) answered_rounds: Vec<(TipIndex, Option<ProofExtent>)>,
-    /// The time of the last of those.
-    pub(in crate::sync) answered_at: Duration,
-    /// The times at which it has lacked a tip that it had not claimed.
-    pub(super) unserved_tips: Vec<(TipIndex, Duration)>,
-    pub(super) last_error: Option<String>,
 }
 
 impl SyncState {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `state`, `machines` | the open requests, and how each machine has answered |
 //! | `attestations`, `prefetch` | what the entry is asked before the draw |
-//! | `claims`, `relays`, `rounds` | which machines get the plan's requests |
+//! | `claims`, `relays`, `rounds`, `updates` | which machines get the plan's requests |
 //! | `controls` | whether silence is the fault of the client's link |
 //! | `backoff` | when a sync stops adding to an overload |
 //! | `complaints`, `report` | what the monitors and the caller learn about the peers |
@@ -24,6 +24,7 @@ mod relays;
 mod report;
 mod rounds;
 mod state;
+mod updates;
 
 use std::time::Duration;
 
@@ -38,14 +39,14 @@ use self::{
     relays::Relays,
 };
 pub(super) use self::{machines::Service, state::SyncState};
-use super::{
-    CandidateList, Transport,
-    plan::{Plan, build_plan},
-};
+use super::{CandidateList, Transport, plan::Plan};
 use crate::{
     entries::Admission,
     scheduler::{LinkProfile, Scheduler},
 };
+
+/// The planner, which reads this module's state and is therefore passed in.
+type PlanBuilder = fn(&mut SyncState) -> Plan;
 
 /// What follows a step before the draw.
 pub(super) enum Preparation {
@@ -163,7 +164,7 @@ impl Dispatcher {
     }
 
     /// Returns a new plan, and opens its requests.
-    pub(super) fn replace_plan(&mut self, state: &mut SyncState) -> Plan {
+    pub(super) fn replace_plan(&mut self, state: &mut SyncState, build_plan: PlanBuilder) -> Plan {
         self.relays.record_answers(state);
         let mut plan = build_plan(state);
         if prefetch::add_prefetched_update(state, &plan) {
@@ -221,6 +222,7 @@ impl Dispatcher {
         &mut self,
         state: &mut SyncState,
         policy: &mut RandomPolicy,
+        build_plan: PlanBuilder,
     ) -> Option<Result<VerifiedChain, UndecidedReason>> {
         state.verifier.expire_requests();
         state.update_machines();
@@ -229,7 +231,7 @@ impl Dispatcher {
         {
             fetch.send_requests(state, &mut self.scheduler);
         }
-        let result = policy.run_step(state, &mut self.scheduler);
+        let result = policy.run_step(state, &mut self.scheduler, build_plan);
         if result.is_none() && !policy.draw_mistake() {
             self.scheduler.wake_at(self.controls.send_requests(state));
         }

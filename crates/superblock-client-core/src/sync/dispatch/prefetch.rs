@@ -3,25 +3,18 @@
 
 use std::time::Duration;
 
-use superblock_verifier::{Endpoint, RequestId, TipIndex};
-use superblock_wire::message::{ShortHash, shorten_hash};
+use superblock_verifier::{RequestId, TipIndex};
+use superblock_wire::message::shorten_hash;
 
 use super::{
-    rounds::{build_update_part, get_header_limit},
-    state::SyncState,
+    state::{Prefetch, SyncState},
+    updates::{build_update_part, get_header_limit},
 };
 use crate::{
-    requests::{Entry, PlainRequest},
-    scheduler::{BUSY_DELAY, Need, Priority, Scheduler},
+    requests::{BUSY_DELAY, Entry, PlainRequest},
+    scheduler::{Need, Priority, Scheduler},
     sync::plan::{Plan, ProofExtent},
 };
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Prefetch {
-    id: RequestId,
-    endpoint: Endpoint,
-    tip: ShortHash,
-}
 
 /// Sends the request, if an entry has just named its tip by datagram.
 pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {

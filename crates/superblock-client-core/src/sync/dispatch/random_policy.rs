@@ -7,13 +7,13 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use superblock_verifier::{ClaimKind, Endpoint, ProofRange, Round, TipIndex};
 
 use super::{
-    claims, rounds,
+    PlanBuilder, claims, rounds,
     state::{Purpose, SyncState},
 };
 use crate::{
     requests::{Carrier, Part},
     scheduler::Scheduler,
-    sync::{UndecidedReason, VerifiedChain, plan::build_plan},
+    sync::{UndecidedReason, VerifiedChain},
 };
 
 #[derive(Debug)]
@@ -45,6 +45,7 @@ impl RandomPolicy {
         &mut self,
         state: &mut SyncState,
         scheduler: &mut Scheduler,
+        build_plan: PlanBuilder,
     ) -> Option<Result<VerifiedChain, UndecidedReason>> {
         if !scheduler.is_due(state.verifier.timeouts(), self.step_time) {
             return None;

@@ -17,8 +17,8 @@ use super::{
     state::{Purpose, SyncState},
 };
 use crate::{
-    requests::Entry,
-    scheduler::{BUSY_DELAY, Need, Priority, Scheduler},
+    requests::{BUSY_DELAY, Entry},
+    scheduler::{Need, Priority, Scheduler},
     sync::{Transport, plan::Plan},
 };
 

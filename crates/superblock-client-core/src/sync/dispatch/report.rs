@@ -162,7 +162,8 @@ impl SyncState {
     /// With load, a local failure, an outage or no budget, requests may not have arrived, so a slow peer may be honest. It then names only the
     /// peers that have timed out, have failed as many connects as in a timeout, have given only tickets, or have named a known tip.
     pub(in crate::sync) fn explain_deadline(&self, plan: &Plan) -> UndecidedReason {
-        let (mut reason, evidence) = (plan.explain_deadline(self), self.evidence());
+        let (mut reason, evidence) =
+            (plan.explain_deadline(self.evidence(), self.clock().elapsed()), self.evidence());
         let has_held_requests = self.is_loaded
             || self.table.is_over_budget()
             || self.table.has_local_failure()

@@ -2,7 +2,6 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
-use superblock_proof::Update;
 use superblock_verifier::{
     ClaimKind, ClaimRecord, Endpoint, Evidence, ProofRange, RequestId, Round, TipIndex,
 };
@@ -11,13 +10,14 @@ use superblock_wire::{Request, message::SEGMENT_HEADER_LIMIT};
 use super::{
     prefetch::find_prefetching_tip,
     state::{Purpose, SyncState},
+    updates::{build_update_part, get_header_limit},
 };
 use crate::{
     requests::Part,
     scheduler::{Need, Priority, Scheduler},
-    sync::plan::{
-        Plan, ProofExtent, Query, count_usual_headers, find_challenge, has_large_audit, has_passed_screen,
-        may_extend, select_first_points,
+    sync::{
+        openings::{find_challenge, select_first_points},
+        plan::{Plan, ProofExtent, Query, has_large_audit, has_passed_screen, may_extend},
     },
 };
 
@@ -450,11 +450,6 @@ fn find_shared_height(evidence: &Evidence, tip: TipIndex) -> u64 {
     heights.chain(evidence.get_stored_height()).max().unwrap_or(0).min(evidence.get_tip(tip).block().height)
 }
 
-/// A forger's long proof would leave too little of the budget for the honest one, so it waits for its screen.
-pub(super) fn get_header_limit(evidence: &Evidence, tip: TipIndex, extent: ProofExtent) -> u16 {
-    if extent == ProofExtent::Prefetch { count_usual_headers(evidence, tip) as u16 } else { u16::MAX }
-}
-
 /// A machine is asked first for the headers above the shared height, which a node has cached as an update. If the
 /// merge fails, after a deep reorg for example, it is asked for more, and then for all.
 fn select_proof_range(
@@ -483,12 +478,4 @@ fn select_proof_range(
         ProofRange { after_height, header_limit },
         is_update.then(|| build_update_part(evidence, shared_height, whole_limit)),
     )
-}
-
-pub(super) fn build_update_part(evidence: &Evidence, shared_height: u64, header_limit: u16) -> Part {
-    let rounded_height = Update::round_height(evidence.consensus(), shared_height);
-    let checksum = evidence
-        .stored()
-        .and_then(|stored| Update::find_checksum(evidence.consensus(), &stored.proof, rounded_height));
-    Part::Update { rounded_height, checksum, header_limit }
 }

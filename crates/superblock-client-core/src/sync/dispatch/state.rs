@@ -10,9 +10,14 @@ use rand::{Rng, rngs::StdRng};
 use superblock_verifier::{
     ClaimKind, Endpoint, Evidence, LinkClock, PeerIndex, RequestId, Round, Timeouts, TipIndex, Verifier,
 };
-use superblock_wire::{Request, datagram::SignedClaim, decode, message::shorten_hash, relay::RelayRequest};
+use superblock_wire::{
+    Request,
+    datagram::SignedClaim,
+    decode,
+    message::{ShortHash, shorten_hash},
+    relay::RelayRequest,
+};
 
-use super::{machines::MachineStatus, prefetch::Prefetch};
 use crate::{
     entries::{Admission, EntrySearch},
     requests::{
@@ -34,6 +39,34 @@ pub(super) enum Purpose {
         tip: TipIndex,
         extent: Option<ProofExtent>,
     },
+}
+
+#[derive(Debug, Default)]
+pub(in crate::sync) struct MachineStatus {
+    /// Whether a request to it has been overdue.
+    pub(in crate::sync) is_overdue: bool,
+    /// Whether that was a round, or a claim whose delay lost datagrams do not explain.
+    pub(in crate::sync) is_slow: bool,
+    /// The longest time for which one has been open after its first connection attempt.
+    pub(super) longest_delay: Duration,
+    /// The latest request for its claim, and the time at which that was opened.
+    pub(in crate::sync) claim_request: Option<(RequestId, Duration)>,
+    /// The number of times that it has been asked again for its known tips.
+    pub(in crate::sync) known_tip_refresh_count: u32,
+    pub(super) answered_rounds: Vec<(TipIndex, Option<ProofExtent>)>,
+    /// The time of the last of those.
+    pub(in crate::sync) answered_at: Duration,
+    /// The times at which it has lacked a tip that it had not claimed.
+    pub(super) unserved_tips: Vec<(TipIndex, Duration)>,
+    pub(super) last_error: Option<String>,
+}
+
+/// The request for the update of the entry's own tip.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Prefetch {
+    pub(super) id: RequestId,
+    pub(super) endpoint: Endpoint,
+    pub(super) tip: ShortHash,
 }
 
 impl Protocol for Verifier {

@@ -7,7 +7,6 @@ mod floor;
 mod fork_search;
 mod known_tips;
 mod leader;
-mod openings;
 mod peers;
 mod speculation;
 
@@ -15,81 +14,13 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use superblock_chain::Work;
 use superblock_verifier::{
-    AuditGap, ClaimState, Endpoint, Evidence, Missing, PeerIndex, RequestId, Round, TipIndex,
-    UndecidedReason, VerifiedChain,
+    AuditGap, ClaimState, Endpoint, Evidence, Missing, TipIndex, UndecidedReason, VerifiedChain,
 };
 
-use self::extensions::LARGE_SAMPLE_COUNT;
-pub(super) use self::{
-    audit::has_passed_screen,
-    extensions::{has_large_audit, may_extend},
-    openings::{find_challenge, select_first_points},
-    speculation::count_usual_headers,
+use super::{
+    dispatch::{Service, SyncState},
+    plan::{LARGE_SAMPLE_COUNT, Plan, Query, explain_lack_of_tips},
 };
-use super::dispatch::{Service, SyncState};
-
-/// A part of a tip's proof, by ascending size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum ProofExtent {
-    /// A few headers, which expose most impostors.
-    Trial,
-    /// This many headers, which reach down to another claimed tip.
-    Extension(u16),
-    /// The headers down to the block k deep.
-    Suffix,
-    /// A proof of usual length, before it is known to be needed.
-    Prefetch,
-    Whole,
-}
-
-/// What is needed about one tip, besides its unanswered samples.
-#[derive(Debug, Default)]
-pub(super) struct Query {
-    pub(super) round: Round,
-    pub(super) extent: Option<ProofExtent>,
-    /// The work above which samples are to be drawn, and their number.
-    draw: Option<(Work, usize)>,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Plan {
-    /// Set once the sync is over.
-    pub(super) result: Option<Result<VerifiedChain, UndecidedReason>>,
-    pub(super) queries: BTreeMap<TipIndex, Query>,
-    /// The machines whose first claims are needed.
-    pub(super) awaited_machines: Vec<Endpoint>,
-    /// The peers whose answers to a request from `fresh_from` on are needed.
-    pub(super) refreshed_peers: Vec<PeerIndex>,
-    pub(super) fresh_from: RequestId,
-    /// Those of them that have named known tips. A relayed claim has none, so it cannot replace their own answers.
-    pub(super) known_tip_peers: Vec<PeerIndex>,
-    /// Whether a newer or a missing attestation could permit an adoption.
-    pub(super) needs_attestations: bool,
-    draw_count: usize,
-    /// The rivals whose close races are being checked with new claims, each with its first such request.
-    race_checks: BTreeMap<TipIndex, RequestId>,
-    /// The refusal for the slow claims that hold up a tip.
-    blocker: Option<UndecidedReason>,
-}
-
-impl Plan {
-    pub(super) fn explain_deadline(&self, state: &SyncState) -> UndecidedReason {
-        let (evidence, has_waited) =
-            (state.evidence(), state.clock().elapsed() >= state.evidence().policy().claim_timeout);
-        match (self.blocker.clone(), evidence.check_quorum()) {
-            (Some(reason), _) => reason,
-            _ if has_waited && evidence.rank_tips().is_empty() => explain_lack_of_tips(evidence),
-            (_, Err(reason)) if has_waited => reason,
-            _ => UndecidedReason::Deadline,
-        }
-    }
-}
-
-fn explain_lack_of_tips(evidence: &Evidence) -> UndecidedReason {
-    UndecidedReason::NoVerifiableProof {
-        tried_count: evidence.list_drawn_peers().filter(|(_, peer)| peer.is_asked).count(),
-    }
-}
 
 /// Returns the plan, after doing the part of it that needs no reply: drawing peers and samples, and merging proofs.
 pub(super) fn build_plan(state: &mut SyncState) -> Plan {

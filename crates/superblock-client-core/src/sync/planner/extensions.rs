@@ -2,29 +2,13 @@
 
 use std::cmp::Reverse;
 
-use superblock_chain::Work;
-use superblock_verifier::{Evidence, Missing, Tip, TipIndex};
+use superblock_verifier::{Missing, TipIndex};
 
-use super::{Planner, ProofExtent};
-use crate::sync::dispatch::Service;
-
-/// A sync avoids a second audit with more samples than this.
-pub(super) const LARGE_SAMPLE_COUNT: usize = 128;
-
-/// Returns whether the heights and the work of the two tips suggest that `tip` extends `base` by at most k blocks.
-pub(in crate::sync) fn may_extend(evidence: &Evidence, tip: TipIndex, base: TipIndex) -> bool {
-    let (consensus, tip, base) =
-        (evidence.consensus(), evidence.get_tip(tip).header(), evidence.get_tip(base).header());
-    (consensus.get_stable_height(tip.height)..tip.height).contains(&base.height)
-        && tip.work.saturating_sub(base.work) / Work::from(tip.height - base.height)
-            <= 2 * consensus.compute_block_work(base)
-        && consensus.check_pair(base, tip).is_ok()
-}
-
-/// Returns whether `tip` has too many samples to repeat them for an extension, whose claimants therefore serve it too.
-pub(in crate::sync) fn has_large_audit(tip: &Tip) -> bool {
-    tip.proof().is_some() && tip.sample_count() > LARGE_SAMPLE_COUNT
-}
+use super::Planner;
+use crate::sync::{
+    dispatch::Service,
+    plan::{ProofExtent, has_large_audit, may_extend},
+};
 
 impl Planner<'_> {
     /// Removes from `ranking` the extensions of a tip whose audit has begun, and returns them. They inherit that audit.

@@ -2,10 +2,10 @@
 
 use superblock_chain::{BlockReference, Work};
 use superblock_proof::{MINIMUM_SAMPLE_COUNT, Proof, compute_score};
-use superblock_verifier::{AuditGap, FORK_SAMPLE_COUNT, Requirement, Tip, TipIndex, UndecidedReason};
+use superblock_verifier::{AuditGap, FORK_SAMPLE_COUNT, Requirement, TipIndex, UndecidedReason};
 
-use super::{Planner, openings::ABRIDGED_SAMPLE_COUNT};
-use crate::sync::dispatch::Service;
+use super::Planner;
+use crate::sync::{dispatch::Service, openings::ABRIDGED_SAMPLE_COUNT};
 
 /// The samples after a fork point that a claim answers before anything larger is downloaded for it.
 pub(super) const SCREEN_SAMPLE_COUNT: usize = 12;
@@ -15,11 +15,6 @@ pub(super) const FIRST_SAMPLE_COUNT: usize = 4;
 const LOW_SCORE_SAMPLE_COUNT: usize = 64;
 /// The blocks by which an interpolation of work errs, besides a quarter of the distance, if the hash rate swings by a quarter.
 const INTERPOLATION_MARGIN: u64 = 128;
-
-/// Returns whether `tip` has answered all its samples, and at least those of one screen.
-pub(in crate::sync) fn has_passed_screen(tip: &Tip) -> bool {
-    tip.sample_count() >= FORK_SAMPLE_COUNT && tip.unanswered_points().is_empty()
-}
 
 impl Planner<'_> {
     /// Returns whether the block of `tip` at `height` has been opened, and otherwise requests it.

@@ -5,12 +5,15 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use superblock_verifier::{FORK_SAMPLE_COUNT, HEADER_BUDGET, Requirement, TipIndex};
 
 use super::{
-    Halt, Planner, ProofExtent, Step,
-    audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT, has_passed_screen},
+    Halt, Planner, Step,
+    audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
     fork_search::{EXPENSIVE_RATIO, ForkSearch},
     wait_until,
 };
-use crate::sync::dispatch::Service;
+use crate::sync::{
+    dispatch::Service,
+    plan::{ProofExtent, has_passed_screen},
+};
 
 /// The samples that both sides of a close race pass before it causes a refusal.
 const CLOSE_RACE_SAMPLE_COUNT: usize = 48;

@@ -4,11 +4,14 @@ use superblock_proof::Proof;
 use superblock_verifier::{HEADER_BUDGET, OPTIONAL_HEADER_LIMIT, Requirement, TipIndex};
 
 use super::{
-    Halt, Planner, ProofExtent, Step,
+    Halt, Planner, Step,
     audit::{FIRST_SAMPLE_COUNT, SCREEN_SAMPLE_COUNT},
-    has_large_audit, wait_until,
+    wait_until,
 };
-use crate::sync::dispatch::Service;
+use crate::sync::{
+    dispatch::Service,
+    plan::{ProofExtent, has_large_audit},
+};
 
 impl<'a> Planner<'a> {
     /// Once the first claims are in, fetches the heaviest prompt tip's update if a third of them are near it, and waits

@@ -11,7 +11,7 @@ pub(super) const ABRIDGED_SAMPLE_COUNT: usize = 6;
 
 /// Returns the samples of the first opening of `round`. For a machine that `is_suspect`, they cover the whole range. Otherwise they
 /// are the lowest, because neighbours share nodes, and as few as leave the other openings full.
-pub(in crate::sync) fn select_first_points(tip: &Tip, round: &Round, is_suspect: bool) -> BTreeSet<Work> {
+pub(super) fn select_first_points(tip: &Tip, round: &Round, is_suspect: bool) -> BTreeSet<Work> {
     let points = BTreeSet::from_iter(tip.unanswered_points().iter().copied());
     let later_opening_count = (points.len() + round.heights.len()).saturating_sub(1) / MAXIMUM_OPENED_BLOCKS;
     let (stride, count) = match is_suspect {
@@ -22,7 +22,7 @@ pub(in crate::sync) fn select_first_points(tip: &Tip, round: &Round, is_suspect:
 }
 
 /// Returns a round with only the block at which a refuted claimant of `index` has failed, unless another has opened it.
-pub(in crate::sync) fn find_challenge(evidence: &Evidence, index: TipIndex) -> Option<Round> {
+pub(super) fn find_challenge(evidence: &Evidence, index: TipIndex) -> Option<Round> {
     let tip = evidence.get_tip(index);
     let claims = evidence.claims().iter().filter(|claim| claim.tip == index);
     claims.filter_map(|claim| evidence.peers()[claim.peer.0].wrong_reply.as_ref()).find_map(|wrong_reply| {

@@ -6,7 +6,7 @@ use std::{
 };
 
 /// The most tokens. A call starts with these.
-pub(super) const CAPACITY: u32 = 8;
+pub(crate) const CAPACITY: u32 = 8;
 /// Time adds a token after this interval.
 const FIRST_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -51,7 +51,7 @@ impl Bucket {
     }
 
     /// Returns the time from `now` until it has `count` tokens, unless the call is answered.
-    pub(super) fn compute_wait(&self, now: Duration, count: u32) -> Duration {
+    pub(crate) fn compute_wait(&self, now: Duration, count: u32) -> Duration {
         let mut level = *self.lock_level(now);
         while level.missing_count > CAPACITY - count {
             level.add_next_token();
@@ -59,12 +59,12 @@ impl Bucket {
         level.refilled_at.saturating_sub(now)
     }
 
-    pub(super) fn remove_tokens(&self, now: Duration, count: u32) {
+    pub(crate) fn remove_tokens(&self, now: Duration, count: u32) {
         self.lock_level(now).missing_count += count;
     }
 
     /// Adds the tokens for an answer.
-    pub(super) fn add_tokens(&self, now: Duration, count: u32, is_served: bool) {
+    pub(crate) fn add_tokens(&self, now: Duration, count: u32, is_served: bool) {
         let mut level = self.lock_level(now);
         level.backs_off = !is_served;
         (level.missing_count, level.refill_count) = (level.missing_count.saturating_sub(count), 0);

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use superblock_verifier::Candidate;
 
-/// A list, with one candidate for each key. The indexes of [`Endpoint`](super::Endpoint) count the peers, then the monitors,
+/// A list, with one candidate for each key. The indexes of [`Endpoint`](superblock_verifier::Endpoint) count the peers, then the monitors,
 /// the entries, and the WebSocket entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct CandidateList {
@@ -17,7 +17,7 @@ pub struct CandidateList {
     /// The entries' `ws://` and `wss://` addresses. A key with both kinds of address is in `entries` too.
     pub websocket_entries: Vec<Candidate>,
     /// The list's version, if the caller can fetch a newer one. A sync whose monitors or entry name one then
-    /// [ends before its draw](super::SyncMachine::list_newer_sources).
+    /// [ends before its draw](crate::sync::SyncMachine::list_newer_sources).
     pub version: Option<u64>,
     /// Whether `peers` are in random order. They then become entries in that order, so an honest entry is asked for its claim too.
     pub is_shuffled: bool,

@@ -3,25 +3,16 @@
 
 use std::collections::BTreeSet;
 
-use superblock_verifier::{Evidence, HEADER_BUDGET, Requirement, TipIndex};
+use superblock_verifier::{HEADER_BUDGET, Requirement, TipIndex};
 
-use super::{
-    Planner, ProofExtent,
-    extensions::{LARGE_SAMPLE_COUNT, has_large_audit},
+use super::Planner;
+use crate::sync::{
+    dispatch::Service,
+    plan::{LARGE_SAMPLE_COUNT, ProofExtent, count_usual_headers, has_large_audit},
 };
-use crate::sync::dispatch::Service;
 
 const SPECULATIVE_HEADER_LIMIT: usize = HEADER_BUDGET / 2;
 const PROBABLE_WINNER_SAMPLE_COUNT: usize = 16;
-
-/// Returns the headers that the proof of `tip` lacks, if it is no longer than those of most honest chains.
-pub(in crate::sync) fn count_usual_headers(evidence: &Evidence, tip: TipIndex) -> usize {
-    let (parameters, tip) = (evidence.consensus().parameters(), evidence.get_tip(tip));
-    let usual_count = parameters.m * (tip.block().height.max(1).ilog2() + 2) + parameters.k;
-    // An update repeats the last k blocks.
-    let known_count = tip.walk().headers().len().saturating_sub(parameters.k as usize + 1);
-    (usual_count as usize).saturating_sub(known_count) * usize::from(tip.proof().is_none())
-}
 
 impl Planner<'_> {
     fn has_heard_enough_peers(&self) -> bool {
