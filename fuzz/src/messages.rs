@@ -6,11 +6,12 @@ use serde::{Serialize, de::DeserializeOwned};
 use superblock_chain::Hash;
 use superblock_net::transport::{ByteCounter, accept, connect};
 use superblock_node::peer::{protocol::Message, respond_from_chain};
+use superblock_responder::{DatagramResponder, StreamResponder, TipSource};
 use superblock_wire::{
-    KeyPair, Request, Response, StreamResponder, TipSource,
+    KeyPair, Request, Response,
     datagram::{
-        AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, DatagramResponder, LARGE_DATAGRAM_SIZE,
-        MAXIMUM_BUNDLE_LENGTH, extend_bundle, split_bundle,
+        AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, LARGE_DATAGRAM_SIZE, MAXIMUM_BUNDLE_LENGTH,
+        extend_bundle, split_bundle,
     },
     decode, encode,
 };

@@ -1,7 +1,8 @@
 //! A relay's reply with attestations, and a client's complaint.
 
+use superblock_responder::TipSource;
 use superblock_wire::{
-    Attestation, Complaint, MAXIMUM_MONITOR_COUNT, Marks, NonceSeed, RelayedAttestations, TipSource,
+    Attestation, Complaint, MAXIMUM_MONITOR_COUNT, Marks, NonceSeed, RelayedAttestations,
     datagram::SignedClaim, relay::RelayBatch,
 };
 

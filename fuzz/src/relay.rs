@@ -2,8 +2,9 @@
 
 use std::sync::LazyLock;
 
+use superblock_responder::TipSource;
 use superblock_wire::{
-    KeyPair, TipSource,
+    KeyPair,
     datagram::{Cookie, DatagramRequest, PeerAuthenticator, PeerRequest, SignedClaim, Subject, Tag},
     relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayRequest, RelayedClaims, shorten_key},
 };

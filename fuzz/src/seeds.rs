@@ -8,10 +8,11 @@ use superblock_node::peer::{
     respond_from_chain,
 };
 use superblock_proof::{AncestryProof, InclusionProof, Opening, OpeningRequest, Proof, ProofHeader};
+use superblock_responder::{StreamResponder, encode_update};
 use superblock_wire::{
-    NetworkFile, PublicKey, Request, StreamResponder,
+    NetworkFile, PublicKey, Request,
     datagram::{ByteRange, DatagramReply, DatagramRequest, Tag},
-    encode, encode_update,
+    encode,
     message::{encode_batch, shorten_hash},
 };
 

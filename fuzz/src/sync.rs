@@ -9,7 +9,8 @@ use std::{
 use superblock_client_core::sync::{
     Action, Candidate, ConnectionId, Input, StateMachine, StoredChain, SyncMachine, SyncOptions, Transport,
 };
-use superblock_wire::{KeyPair, StreamResponder, datagram::DatagramResponder};
+use superblock_responder::{DatagramResponder, StreamResponder};
+use superblock_wire::KeyPair;
 
 use crate::fixture::{CONSENSUS, HONEST, RIVALS};
 

@@ -7,13 +7,12 @@ use std::{
 };
 
 use superblock_proof::Prover;
+use superblock_responder::{AdmissionStage, DatagramResponder, StreamResponder, TipSource};
 use superblock_testkit::{
     adversary::Action,
     chains::{READABLE, build_branch},
 };
 use superblock_wire::{
-    AdmissionStage, StreamResponder, TipSource,
-    datagram::DatagramResponder,
     encode,
     message::{ShortHash, shorten_hash},
 };

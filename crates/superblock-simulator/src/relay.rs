@@ -8,10 +8,11 @@ use std::{
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use superblock_client_core::sync::Endpoint;
+use superblock_responder::split_body;
 use superblock_testkit::adversary::{Action, AttestationFault};
 use superblock_wire::{
     Attestation, Marks, RelayedAttestations, Request, Response,
-    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, Subject, Tag, split_body},
+    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, Subject, Tag},
     decode, encode,
     relay::{KeyPrefix, RelayRequest, RelayedClaims, shorten_key},
 };

@@ -19,8 +19,9 @@ use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{ChainState, ChainView, Hash, MemoryChain, Work};
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, OpeningRequest, Proof, Prover};
+use superblock_responder::respond;
 use superblock_store::{Block, Store, StoreView, share_history};
-use superblock_wire::{Request, respond};
+use superblock_wire::Request;
 
 const ROUND_COUNT: usize = 7;
 const REQUEST_COUNT: usize = 300;

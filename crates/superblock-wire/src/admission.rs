@@ -5,12 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use superblock_chain::Hash;
 
-use crate::{
-    Request, TipSource,
-    datagram::Cookie,
-    decode,
-    message::{ShortHash, shorten_hash},
-};
+use crate::{Request, datagram::Cookie, decode, message::ShortHash};
 
 /// The start of the id in a [`StreamHello`]. The cookie follows it.
 const STREAM_HELLO_PREFIX: &[u8; 24] = b"superblock stream hello\0";
@@ -57,29 +52,6 @@ pub struct EntryStatus {
 impl EntryStatus {
     /// The size limit of its encoding.
     pub(crate) const MAXIMUM_SIZE: usize = size_of::<Cookie>() + 5 + 10 + 2 + size_of::<ShortHash>();
-
-    /// Returns the status of `source`.
-    pub fn build(source: &dyn TipSource, ticket: Ticket) -> Self {
-        Self {
-            ticket,
-            list_version: source.get_list_version(),
-            is_busy: source.is_busy(),
-            is_ready: source.is_ready(),
-            tip: shorten_hash(&source.get_current_prover().tip().hash),
-            is_attesting: false,
-        }
-    }
-}
-
-/// The requests at which [`TipSource::get_wait`] can defer a client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AdmissionStage {
-    /// A hello without a cookie.
-    Hello,
-    /// A request with a cookie that came without a wait.
-    Request,
-    /// A request with a ticket that is due.
-    DueTicket,
 }
 
 /// States that a connection's client accepts a [`Response::Wait`](crate::Response::Wait).

@@ -1,11 +1,9 @@
 //! What a node that is catching up states about the heavier tips that it knows of, and how a client asks for that.
 
-use std::cmp::Reverse;
-
 use serde::{Deserialize, Serialize};
 use superblock_chain::Work;
 
-use crate::{TipSource, claim::ShortHash, encode, nonce_tree::Nonce};
+use crate::{claim::ShortHash, nonce_tree::Nonce};
 
 /// The size limit of an encoded list of [`KnownTip`]s, without the entry that has the [`ProcessId`].
 pub const MAXIMUM_KNOWN_TIPS_BYTES: usize = 100;
@@ -51,51 +49,7 @@ pub fn mark_nonce(mut nonce: Nonce) -> Nonce {
     nonce
 }
 
-pub(crate) fn is_marked_nonce(nonce: &Nonce) -> bool {
+/// Returns whether `nonce` is a result of [`mark_nonce`].
+pub fn is_marked_nonce(nonce: &Nonce) -> bool {
     nonce.starts_with(&NONCE_MARKER)
-}
-
-/// Returns the list of at most `byte_limit` bytes that `source` sends with a claim of `claimed_work`. With a ready claim, it
-/// is a withdrawal or empty. With an unready one it is never empty, unlike that of a release without known tips.
-pub(crate) fn build_known_tips(
-    source: &dyn TipSource,
-    claimed_work: Work,
-    is_ready: bool,
-    byte_limit: usize,
-) -> Vec<KnownTip> {
-    let process_entry = KnownTip::from_process_id(source.get_process_id());
-    let mut tips = if is_ready {
-        let work = source.get_named_work();
-        if work <= claimed_work {
-            return Vec::new();
-        }
-        vec![KnownTip { work, ancestor: None }]
-    } else {
-        let byte_limit = MAXIMUM_KNOWN_TIPS_BYTES.min(byte_limit - encode(&process_entry).len());
-        select_known_tips(source.list_known_tips(), claimed_work, byte_limit)
-    };
-    tips.push(process_entry);
-    tips
-}
-
-/// Returns those of `tips` that exceed `claimed_work`, heaviest first, within `byte_limit`.
-/// [`KnownTip::UNHEARD`] follows them if `tips` has it.
-///
-/// The tips that do not fit become one entry without an ancestor. If they were omitted, hostile seeds could displace an
-/// honest seed's tip by announcing heavier ones.
-fn select_known_tips(mut tips: Vec<KnownTip>, claimed_work: Work, byte_limit: usize) -> Vec<KnownTip> {
-    let marker = tips.contains(&KnownTip::UNHEARD).then_some(KnownTip::UNHEARD);
-    let byte_limit = byte_limit - marker.map_or(0, |marker| encode(&marker).len());
-    tips.retain(|tip| tip.work > claimed_work);
-    tips.sort_by_key(|tip| (Reverse(tip.work), tip.ancestor));
-    tips.dedup();
-    while encode(&tips).len() > byte_limit {
-        let last_index = tips.len() - 1;
-        if tips[last_index].ancestor.take().is_none() {
-            tips.pop();
-            tips[last_index - 1].ancestor = None;
-        }
-    }
-    tips.extend(marker);
-    tips
 }

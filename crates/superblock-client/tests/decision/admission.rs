@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use superblock_client_core::sync::{Transport, UndecidedReason};
+use superblock_responder::AdmissionStage;
 use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
     adversary::{Action, RelayFault},
     chains::build_false_claim,
 };
 use superblock_wire::{
-    AdmissionStage, Request, Response, StreamHello,
+    Request, Response, StreamHello,
     datagram::{DatagramReply, DatagramRequest},
     encode,
 };

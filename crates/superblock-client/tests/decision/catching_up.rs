@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use superblock_proof::Prover;
+use superblock_responder::TipSource;
 use superblock_simulator::{SimulatedPeer, SyncSetup};
 use superblock_testkit::chains::{build_branch, build_stored_chain};
 use superblock_wire::{
-    KnownTip, TipSource,
+    KnownTip,
     message::{ShortHash, shorten_hash},
 };
 

@@ -9,9 +9,10 @@ use std::{
 };
 
 use superblock_proof::Prover;
+use superblock_responder::TipSource;
 use superblock_simulator::{SimulatedPeer, SyncSetup};
 use superblock_testkit::{adversary::RelayFault, chains::build_false_claim};
-use superblock_wire::{TipSource, message::ShortHash};
+use superblock_wire::message::ShortHash;
 
 use crate::fixture::*;
 

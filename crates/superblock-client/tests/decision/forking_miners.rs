@@ -4,12 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_proof::Prover;
+use superblock_responder::TipSource;
 use superblock_simulator::{SimulatedPeer, SyncSetup};
 use superblock_testkit::chains::{build_branch, build_stored_chain};
-use superblock_wire::{
-    TipSource,
-    message::{ShortHash, shorten_hash},
-};
+use superblock_wire::message::{ShortHash, shorten_hash};
 
 use crate::fixture::*;
 

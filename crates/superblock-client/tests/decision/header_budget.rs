@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use superblock_proof::{ProofHeader, Prover};
+use superblock_responder::TipSource;
 use superblock_simulator::{SimulatedPeer, SyncSetup};
 use superblock_testkit::adversary::{Action, RelayFault, build_cheap_tip};
-use superblock_wire::{TipSource, message::ShortHash};
+use superblock_wire::message::ShortHash;
 
 use crate::{cheap_chains::*, fixture::*};
 

@@ -8,12 +8,8 @@ use superblock_testkit::{
     adversary::{Action, ForgedChain},
     chains::build_branch,
 };
-use superblock_wire::{
-    KnownTip, ProcessId, Response, TipSource,
-    datagram::{DatagramReply, DatagramRequest, SignedClaim},
-    decode, encode,
-    message::shorten_hash,
-};
+use superblock_wire::{KnownTip, ProcessId, Response, datagram::{DatagramReply, DatagramRequest, SignedClaim}, decode, encode, message::shorten_hash};
+use superblock_responder::TipSource;
 
 use super::setup::*;
 use crate::fixture::*;

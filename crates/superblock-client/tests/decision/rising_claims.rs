@@ -6,9 +6,10 @@ use std::sync::{
 };
 
 use superblock_proof::Prover;
+use superblock_responder::{StreamResponder, build_unknown_tip};
 use superblock_simulator::{PeerContext, SimulatedPeer, SyncRecord};
 use superblock_testkit::adversary::Action;
-use superblock_wire::{Request, StreamResponder, build_unknown_tip, encode};
+use superblock_wire::{Request, encode};
 
 use crate::{cheap_chains::build_cheap_extension, fixture::*};
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use superblock_client_core::sync::PeerOutcome;
 use superblock_proof::Prover;
+use superblock_responder::encode_update;
 use superblock_simulator::{DatagramService, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
     adversary::{Action, Fault, Strategy},
@@ -12,7 +13,6 @@ use superblock_testkit::{
 use superblock_wire::{
     KeyPair,
     datagram::{Chunk, DatagramReply, DatagramRequest, MAXIMUM_UPDATE_LENGTH, SignedClaim},
-    encode_update,
 };
 
 use crate::{
@@ -126,7 +126,7 @@ fn a_claim_that_another_key_signed_is_not_heard() {
             if let (DatagramRequest::Claim { nonce, .. }, DatagramReply::Claim { signed, .. }) =
                 (request, &mut reply)
             {
-                let (claim, details) = superblock_wire::TipSource::get_claim(&forged);
+                let (claim, details) = superblock_responder::TipSource::get_claim(&forged);
                 *signed = SignedClaim::sign_batch(&genesis, &key_pair, claim, details, &[*nonce]).remove(0);
             }
             vec![reply]

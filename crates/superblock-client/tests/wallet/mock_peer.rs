@@ -13,11 +13,13 @@ use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_client::Stream;
 use superblock_net::transport::{self, ByteCounter};
 use superblock_proof::Prover;
+use superblock_responder::{
+    AdmissionStage, DatagramResponder, StreamResponder, TipSource, build_unknown_tip, build_wait_response,
+};
 use superblock_wire::{
-    AdmissionStage, Attestation, Complaint, EntryStatus, KeyPair, KnownTip, Marks, RelayedAttestations,
-    Request, Response, SignedPeerList, StreamHello, StreamResponder, TipSource, build_unknown_tip,
-    build_wait_response,
-    datagram::{DatagramReply, DatagramRequest, DatagramResponder, SignedClaim},
+    Attestation, Complaint, EntryStatus, KeyPair, KnownTip, Marks, RelayedAttestations, Request, Response,
+    SignedPeerList, StreamHello,
+    datagram::{DatagramReply, DatagramRequest, SignedClaim},
     decode, encode,
     message::{MAXIMUM_REQUEST_BYTES, ShortHash, shorten_hash},
     relay::{RelayBatch, RelayRequest, RelayedClaims, shorten_key},

@@ -7,8 +7,9 @@ use std::{
 };
 
 use superblock_client::{Client, ClientOptions, SyncReport};
+use superblock_responder::{TipSource, build_unknown_tip};
 use superblock_wire::{
-    KnownTip, Request, Response, TipSource, build_unknown_tip,
+    KnownTip, Request, Response,
     datagram::{DatagramReply, DatagramRequest, SignedClaim},
     relay::shorten_key,
 };

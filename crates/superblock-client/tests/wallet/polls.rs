@@ -6,7 +6,8 @@ use std::{
 };
 
 use superblock_client::ClientOptions;
-use superblock_wire::{KnownTip, Request, TipSource};
+use superblock_responder::TipSource;
+use superblock_wire::{KnownTip, Request};
 use tokio::time::timeout;
 
 use crate::support::*;

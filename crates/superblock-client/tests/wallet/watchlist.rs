@@ -178,7 +178,7 @@ async fn false_polls_give_no_tip_and_few_syncs() {
     let mut follower = client.follow(INTERVAL, TIMEOUT);
     assert!(follower.wait_for_update().await.unwrap().result.is_ok());
     let (prover, key_pair) = (build_main_prover(TIP_HEIGHT + 1), network.peers[1].key_pair.clone());
-    let claim = superblock_wire::build_claim(&prover, true);
+    let claim = superblock_responder::build_claim(&prover, true);
     let forged =
         SignedClaim::sign_batch(&Hash::ZERO, &key_pair, claim, Default::default(), &[[0; 16]]).remove(0);
     network.peers[0].set_datagram_filter(move |_, reply| match DatagramReply::decode(&reply)? {

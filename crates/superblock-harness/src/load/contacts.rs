@@ -250,10 +250,11 @@ impl DatagramSocket for ObservedSocket {
 #[cfg(test)]
 mod tests {
     use superblock_checker::recording::Recorder;
+    use superblock_responder::{build_claim, split_body};
     use superblock_testkit::chains::build_history;
     use superblock_wire::{
-        ClaimDetails, KeyPair, build_claim,
-        datagram::{Cookie, Tag, split_body},
+        ClaimDetails, KeyPair,
+        datagram::{Cookie, Tag},
         encode,
         relay::RelayBatch,
     };

@@ -138,8 +138,9 @@ impl SyncReplies {
 #[cfg(test)]
 mod tests {
     use superblock_checker::recording::Recorder;
+    use superblock_responder::{build_claim, encode_query_body};
     use superblock_testkit::chains::build_history;
-    use superblock_wire::{Request, build_claim, datagram::encode_query_body, encode};
+    use superblock_wire::{Request, encode};
 
     use super::*;
 

@@ -237,8 +237,9 @@ impl Monitor {
 mod tests {
     use std::sync::Arc;
 
+    use superblock_responder::TipSource;
     use superblock_testkit::chains::{build_branch, build_history};
-    use superblock_wire::{KeyPair, NonceSeed, TipSource, datagram::SignedClaim};
+    use superblock_wire::{KeyPair, NonceSeed, datagram::SignedClaim};
 
     use super::{judge::Carrier, *};
 

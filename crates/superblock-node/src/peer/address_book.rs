@@ -10,10 +10,13 @@ use std::{
 };
 
 use rand::seq::{IteratorRandom, SliceRandom};
-use superblock_wire::{NetworkGroup, PeerAddress, PublicKey};
+use superblock_wire::{PeerAddress, PublicKey};
 use tokio::time::Instant;
 
-use super::protocol::{GossipAddress, MAXIMUM_ADDRESS_COUNT};
+use super::{
+    network_group::NetworkGroup,
+    protocol::{GossipAddress, MAXIMUM_ADDRESS_COUNT},
+};
 use crate::token_bucket::TokenBucket;
 
 /// The limit on discovered addresses.

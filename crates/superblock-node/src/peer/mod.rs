@@ -6,6 +6,7 @@ mod error;
 mod head_start;
 pub mod link;
 mod network;
+mod network_group;
 mod own_key_seeds;
 pub mod protocol;
 mod relay;

@@ -15,12 +15,13 @@ use std::{
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use superblock_chain::Work;
-use superblock_wire::{NetworkGroup, PeerAddress, PublicKey};
+use superblock_wire::{PeerAddress, PublicKey};
 use tokio::time::Instant;
 
 use super::{
     Peer,
     address_book::{AddressBook, select_largest_group},
+    network_group::NetworkGroup,
     protocol::{Announcement, SyncStatus},
 };
 use crate::PeerConfig;

@@ -10,11 +10,12 @@ use std::{
 use superblock_admission::{CONNECTION_PACKETS, Traffic};
 use superblock_chain::{Hash, Transaction, payload::MAXIMUM_TRANSACTION_BYTES};
 use superblock_net::transport::{ByteCounter, Connection, EncryptedRequest, TransportError};
+use superblock_responder::{
+    RespondError, StreamResponder, build_status, build_unknown_tip, encode_responses,
+};
 use superblock_wire::{
-    EntryStatus, MAXIMUM_MONITOR_COUNT, MAXIMUM_PEER_LIST_BYTES, RespondError, StreamHello, StreamResponder,
-    build_unknown_tip,
+    MAXIMUM_MONITOR_COUNT, MAXIMUM_PEER_LIST_BYTES, StreamHello,
     datagram::Subject,
-    encode_responses,
     message::{DecodeError, MAXIMUM_REQUEST_BYTES, Request, Response, SendRefusal, decode, encode},
     noise::MAXIMUM_MESSAGE_LENGTH,
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
@@ -172,7 +173,7 @@ async fn serve_connection<S: ClientStream>(
     let ticket = StreamHello::find_in_request(&request)
         .map(|hello| server.admission.admit_connection(slot.remote_address(), hello));
     if let Some(ticket) = ticket.filter(|ticket| ticket.wait_ms > 0) {
-        let response = Response::Wait(EntryStatus::build(&NodeSource::load(server), ticket));
+        let response = Response::Wait(build_status(&NodeSource::load(server), ticket));
         timeout(limits.write_timeout, incoming.respond(&[encode(&response)]))
             .await
             .map_err(|_| CloseReason::WriteTimeout(limits.write_timeout))??;

@@ -8,11 +8,14 @@ use std::{
 };
 
 use superblock_admission::{Decision, Traffic};
+use superblock_responder::{
+    DatagramResponder, build_single_reply, build_status, is_query_request, split_body,
+};
 use superblock_wire::{
     EntryStatus, Request, Ticket,
     datagram::{
-        DatagramReply, DatagramRequest, DatagramResponder, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest,
-        Subject, build_single_reply, is_query_request, set_overload_mark, split_body, split_bundle,
+        DatagramReply, DatagramRequest, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest, Subject,
+        set_overload_mark, split_bundle,
     },
 };
 
@@ -202,7 +205,7 @@ impl DatagramService {
                 ticket,
                 is_busy,
                 is_attesting,
-                ..*status.get_or_insert_with(|| EntryStatus::build(source, ticket))
+                ..*status.get_or_insert_with(|| build_status(source, ticket))
             };
             let mut datagram = DatagramReply::Hello { tag, status }.encode();
             if ticket.wait_ms > 0 {

@@ -4,10 +4,9 @@ use std::{sync::Arc, time::Instant};
 
 use superblock_chain::{ChainView, Hash, ReadError};
 use superblock_proof::{BlockChecksum, Prover, Update};
+use superblock_responder::{RespondError, TipSource, encode_query_body};
 use superblock_wire::{
-    Attestation, KnownTip, ProcessId, Request, RespondError, TipSource,
-    datagram::encode_query_body,
-    encode,
+    Attestation, KnownTip, ProcessId, Request, encode,
     message::{ShortHash, shorten_hash},
 };
 

@@ -7,9 +7,10 @@ use superblock_chain::MemoryChain;
 use superblock_net::transport::{ByteCounter, EncryptedRequest};
 use superblock_node::server::bind_listener;
 use superblock_proof::Prover;
+use superblock_responder::{DatagramResponder, StreamResponder};
 use superblock_wire::{
-    KeyPair, PeerAddress, Request, StreamResponder,
-    datagram::{DatagramResponder, MAXIMUM_DATAGRAM_SIZE, PeerRequest},
+    KeyPair, PeerAddress, Request,
+    datagram::{MAXIMUM_DATAGRAM_SIZE, PeerRequest},
     decode,
     message::MAXIMUM_REQUEST_BYTES,
     relay::KeyPrefix,

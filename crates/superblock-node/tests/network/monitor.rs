@@ -9,9 +9,10 @@ use superblock_net::{
     transport::{self, ByteCounter},
 };
 use superblock_proof::Prover;
+use superblock_responder::TipSource;
 use superblock_wire::{
     Attestation, Challenge, Complaint, KeyPair, NetworkFile, NonceSeed, PeerAddress, PeerList, Request,
-    Response, Roles, TipSource,
+    Response, Roles,
     datagram::{DatagramRequest, SignedClaim, Tag},
     decode, encode,
     message::MAXIMUM_MESSAGE_BYTES,

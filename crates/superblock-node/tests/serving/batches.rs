@@ -3,10 +3,10 @@
 use futures_util::future::join_all;
 use superblock_node::server::ServerLimits;
 use superblock_proof::Prover;
+use superblock_responder::{build_claim, build_details, respond};
 use superblock_wire::{
-    Request, Response, build_claim, build_details, decode, encode,
+    Request, Response, decode, encode,
     message::{MAXIMUM_BATCH_LENGTH, shorten_hash},
-    respond,
 };
 
 use crate::{datagrams::Client, fixture::*, requests::list_requests};

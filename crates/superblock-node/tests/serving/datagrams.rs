@@ -10,10 +10,11 @@ use futures_util::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_node::server::{ServerLimits, ServerSockets};
 use superblock_proof::{Prover, Update};
+use superblock_responder::{build_claim, build_details, build_responses, encode_update, split_body};
 use superblock_wire::{
-    Claim, Request, build_claim, build_details, build_responses,
+    Claim, Request,
     datagram::*,
-    encode, encode_update,
+    encode,
     message::{ShortHash, shorten_hash},
 };
 use tokio::{net::UdpSocket, time::timeout};

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use superblock_net::transport::Connection;
 use superblock_node::server::ServerLimits;
-use superblock_wire::{Request, encode, respond};
+use superblock_responder::respond;
+use superblock_wire::{Request, encode};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpSocket,

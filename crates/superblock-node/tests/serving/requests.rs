@@ -1,10 +1,10 @@
 //! What the proof server answers.
 
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, OpeningRequest};
+use superblock_responder::respond;
 use superblock_wire::{
     Request, Response, decode, encode,
     message::{MAXIMUM_MESSAGE_BYTES, MAXIMUM_REQUEST_BYTES},
-    respond,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 

@@ -7,10 +7,11 @@ use std::{
 };
 
 use superblock_client_core::sync::ConnectionId;
+use superblock_responder::split_body;
 use superblock_testkit::adversary::Action;
 use superblock_wire::{
     Response,
-    datagram::{Nonce, SignedClaim, Tag, split_body},
+    datagram::{Nonce, SignedClaim, Tag},
     encode,
     relay::{RelayBatch, RelayRequest},
 };

@@ -9,11 +9,8 @@ use std::{
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use superblock_client_core::sync::SyncOptions;
-use superblock_wire::{
-    KeyPair,
-    datagram::{DatagramRequest, DatagramResponder},
-    encode,
-};
+use superblock_responder::DatagramResponder;
+use superblock_wire::{KeyPair, datagram::DatagramRequest, encode};
 
 use super::{
     Adversary, Fault, Responsiveness, Session, behaviour::Trigger, convert_script,

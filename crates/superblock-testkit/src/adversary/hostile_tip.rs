@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use superblock_chain::{ChainView, ReadError};
 use superblock_proof::{KnownHeaders, Opening, OpeningRequest, ProofError, Prover};
+use superblock_responder::{TipSource, build_claim, build_details};
 use superblock_wire::{
-    Claim, ClaimDetails, Request, Response, TipSource, build_claim, build_details,
+    Claim, ClaimDetails, Request, Response,
     message::{get_ancestor_heights, get_parent_heights, shorten_hash},
 };
 

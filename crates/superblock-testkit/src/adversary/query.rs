@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use superblock_responder::split_body;
 use superblock_wire::{
-    datagram::{DatagramReply, MAXIMUM_BODY_LENGTH, Tag, split_body},
+    datagram::{DatagramReply, MAXIMUM_BODY_LENGTH, Tag},
     encode,
 };
 

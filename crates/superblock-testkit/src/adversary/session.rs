@@ -5,9 +5,10 @@ use std::{sync::Arc, time::Duration};
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
 use superblock_client_core::sync::SyncOptions;
+use superblock_responder::{RespondError, StreamResponder, TipSource, build_status, build_unknown_tip};
 use superblock_wire::{
-    EntryStatus, KeyPair, RelayedAttestations, Request, RespondError, Response, StreamHello, StreamResponder,
-    Ticket, TipSource, build_unknown_tip, decode, encode, message::ShortHash, relay::RelayRequest,
+    KeyPair, RelayedAttestations, Request, Response, StreamHello, Ticket, decode, encode, message::ShortHash,
+    relay::RelayRequest,
 };
 
 use super::{
@@ -108,7 +109,7 @@ impl Session {
     }
 
     fn build_hello_action(&self, message: &Request) -> Option<Action> {
-        let response = Response::Hello(EntryStatus::build(&self.source, Ticket::default()));
+        let response = Response::Hello(build_status(&self.source, Ticket::default()));
         StreamHello::find_in_request(message).map(|_| Action::Send(encode(&response)))
     }
 

@@ -4,8 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use superblock_chain::Hash;
 use superblock_proof::{BlockChecksum, Prover, Update};
+use superblock_responder::TipSource;
 use superblock_wire::{
-    Attestation, Claim, ClaimDetails, KeyPair, MAXIMUM_LIST_VERSION, RelayedAttestations, TipSource,
+    Attestation, Claim, ClaimDetails, KeyPair, MAXIMUM_LIST_VERSION, RelayedAttestations,
     datagram::SignedClaim,
     encode,
     message::{ShortHash, shorten_hash},

@@ -19,9 +19,8 @@ use superblock_node::peer::{
     respond_from_chain,
 };
 use superblock_proof::Prover;
-use superblock_wire::{
-    KeyPair, PeerAddress, PublicKey, Request, StreamResponder, decode, message::MAXIMUM_REQUEST_BYTES,
-};
+use superblock_responder::StreamResponder;
+use superblock_wire::{KeyPair, PeerAddress, PublicKey, Request, decode, message::MAXIMUM_REQUEST_BYTES};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{mpsc, watch},

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use superblock_chain::ValidationError;
 use superblock_proof::ProofError;
+use superblock_responder::build_unknown_tip;
 use superblock_verifier::{
     CLOCK_POLL_INTERVAL, Candidate, Carrier, ClaimKind, Endpoint, Evidence, Missing, PeerIndex, Policy,
     RequestId, StoredChain, Timeouts, Tip, TipIndex, VerifiedChain, Verifier, WrongReply,
 };
-use superblock_wire::{KnownTip, Response, build_unknown_tip, encode};
+use superblock_wire::{KnownTip, Response, encode};
 
 use crate::chains::Chain;
 pub use crate::peers::*;

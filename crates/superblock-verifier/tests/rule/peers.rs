@@ -2,7 +2,8 @@
 
 use std::{rc::Rc, sync::LazyLock};
 
-use superblock_wire::{Claim, ClaimDetails, KeyPair, build_claim, build_details};
+use superblock_responder::{build_claim, build_details};
+use superblock_wire::{Claim, ClaimDetails, KeyPair};
 
 use crate::chains::{Chain, TIP_HEIGHT, build_honest};
 

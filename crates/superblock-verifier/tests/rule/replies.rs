@@ -1,8 +1,9 @@
 //! A wrong reply refutes its peer over Noise, and is discarded whole by datagram.
 
 use superblock_proof::{AncestryProof, ProofError};
+use superblock_responder::{build_responses, build_unknown_tip};
 use superblock_verifier::{ClaimKind, Missing, ProofRange, Round, WrongReply};
-use superblock_wire::{Request as WireRequest, Response, build_responses, build_unknown_tip, decode, encode};
+use superblock_wire::{Request as WireRequest, Response, decode, encode};
 
 use crate::{
     chains::*,

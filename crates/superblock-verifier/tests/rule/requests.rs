@@ -1,11 +1,11 @@
 //! The questions of a request: whatever the caller asks for, an honest node answers them.
 
 use superblock_proof::OpeningRequest;
+use superblock_responder::respond;
 use superblock_verifier::{ClaimKind, ProofRange, RequestId, Round};
 use superblock_wire::{
     Request as WireRequest, Response, encode,
     message::{MAXIMUM_MESSAGE_BYTES, MAXIMUM_REQUEST_BYTES},
-    respond,
 };
 
 use crate::{chains::*, harness::*};

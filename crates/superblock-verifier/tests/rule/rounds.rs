@@ -1,9 +1,9 @@
 //! The driver's rounds, and the simplest planner: it knows all chains, so it needs no search and no screen.
 
+use superblock_responder::StreamResponder;
 use superblock_verifier::{
     AuditGap, Endpoint, Missing, ProofRange, RequestId, Requirement, Round, TipIndex, VerifiedChain,
 };
-use superblock_wire::StreamResponder;
 
 use crate::{chains::*, harness::*};
 

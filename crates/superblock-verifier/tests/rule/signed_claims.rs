@@ -1,9 +1,10 @@
 //! Claims by datagram and through a relay.
 
 use superblock_chain::Hash;
+use superblock_responder::build_unknown_tip;
 use superblock_verifier::{ClaimKind, Endpoint, Missing, PeerIndex, RequestId, Window};
 use superblock_wire::{
-    Request as WireRequest, Response, build_unknown_tip,
+    Request as WireRequest, Response,
     datagram::{Nonce, SignedClaim},
     relay::{MAXIMUM_RELAYED_CLAIMS_BYTES, RelayBatch, RelayRequest, RelayedClaims, shorten_key},
 };

@@ -1,9 +1,10 @@
 //! With monitors, claims over Noise are signed, and each can be forwarded as a complaint.
 
+use superblock_responder::{StreamResponder, TipSource, build_unknown_tip};
 use superblock_verifier::{ClaimKind, PeerIndex, Window, WrongReply};
 use superblock_wire::{
-    Complaint, KnownTip, Request as WireRequest, Response, StreamResponder, TipSource, build_unknown_tip,
-    datagram::Nonce, decode, message::MAXIMUM_SIGNED_CLAIM_BYTES,
+    Complaint, KnownTip, Request as WireRequest, Response, datagram::Nonce, decode,
+    message::MAXIMUM_SIGNED_CLAIM_BYTES,
 };
 
 use crate::{

@@ -1,7 +1,7 @@
 //! When a claim stalls, also a late one.
 
+use superblock_responder::build_unknown_tip;
 use superblock_verifier::{ClaimKind, ClaimState, Endpoint, PeerIndex, RequestId};
-use superblock_wire::build_unknown_tip;
 
 use crate::{chains::*, harness::*};
 

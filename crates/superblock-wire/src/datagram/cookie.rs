@@ -77,7 +77,8 @@ impl Cookie {
         (u64::from_be_bytes(self.0) >> 32) as u32
     }
 
-    pub(crate) fn get_unverified_kind(self) -> Option<CookieKind> {
+    /// Returns the kind that it states, without any check.
+    pub fn get_unverified_kind(self) -> Option<CookieKind> {
         CookieKind::ALL.get((self.get_header() >> (TIME_BITS + SERIAL_BITS)) as usize).copied()
     }
 }

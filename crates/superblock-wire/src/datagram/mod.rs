@@ -9,8 +9,6 @@ mod cookie;
 mod flags;
 mod load_report;
 mod peer_request;
-mod query;
-mod responder;
 mod signed_claim;
 
 pub use bundle::{MAXIMUM_BUNDLE_LENGTH, extend_bundle, split_bundle};
@@ -23,9 +21,6 @@ pub use load_report::{
     read_load_reports,
 };
 pub use peer_request::{PeerAuthenticator, PeerRequest, Subject};
-pub use query::{encode_query_body, is_query_request};
-pub(crate) use responder::sign_current_claims;
-pub use responder::{DatagramResponder, build_single_reply, split_body};
 use serde::{Deserialize, Serialize};
 pub(crate) use signed_claim::ClaimSignature;
 pub use signed_claim::{MAXIMUM_SIGNED_BATCH_LENGTH, SignedClaim};
@@ -161,7 +156,7 @@ pub enum DatagramRequest {
         /// Permits an incremental update. Release 0.4.0 reads it as padding.
         checksum: Option<BlockChecksum>,
     },
-    /// Answered like [`Self::Data`], with the body of [`encode_query_body`]. The encoded query must fit
+    /// Answered like [`Self::Data`], with an encoded `Vec<Response>` as the body. The encoded query must fit
     /// in [`MAXIMUM_DATAGRAM_SIZE`].
     Query {
         /// Echoed in the replies.

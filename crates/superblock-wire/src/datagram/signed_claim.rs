@@ -54,7 +54,7 @@ impl SignedClaim {
     pub(crate) const MAXIMUM_SIZE: usize = 132 + 70 + 64 + 1 + (1 + MAXIMUM_DEPTH * size_of::<TreeNode>());
 
     /// Returns the bytes that a reply with `claim` and `details` has for known tips and the nodes of a path together.
-    pub(crate) fn count_free_bytes(claim: &Claim, details: &ClaimDetails) -> usize {
+    pub fn count_free_bytes(claim: &Claim, details: &ClaimDetails) -> usize {
         Self::MAXIMUM_SIZE - encode(&(claim, details)).len() - (64 + 1 + 1)
     }
 
@@ -70,7 +70,7 @@ impl SignedClaim {
     }
 
     /// Like [`Self::sign_batch`]. A batch is shorter if `known_tips` leave no room for the longest path.
-    pub(crate) fn sign_with_known_tips(
+    pub fn sign_with_known_tips(
         genesis: &Hash,
         key_pair: &KeyPair,
         claim: Claim,

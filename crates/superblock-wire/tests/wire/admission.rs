@@ -1,9 +1,9 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use superblock_proof::Prover;
+use superblock_responder::{AdmissionStage, DatagramResponder, StreamResponder, TipSource};
 use superblock_wire::{
-    AdmissionStage, EntryStatus, Request, Response, StreamHello, StreamResponder, TipSource, datagram::*,
-    decode, encode, message::shorten_hash,
+    EntryStatus, Request, Response, StreamHello, datagram::*, decode, encode, message::shorten_hash,
 };
 
 use crate::fixture::{PROVER, create_key_pair, get_genesis_hash};

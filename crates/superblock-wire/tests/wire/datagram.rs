@@ -3,10 +3,11 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Hash, Header};
 use superblock_proof::Prover;
+use superblock_responder::{DatagramResponder, TipSource, build_responses, encode_update};
 use superblock_wire::{
-    Claim, ClaimDetails, Request, SigningKey, TipSource, build_responses,
+    Claim, ClaimDetails, Request, SigningKey,
     datagram::*,
-    decode, encode, encode_update,
+    decode, encode,
     message::{ShortHash, shorten_hash},
     relay::RelayRequest,
 };

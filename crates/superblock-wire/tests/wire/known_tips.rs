@@ -3,9 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use superblock_proof::Prover;
+use superblock_responder::{DatagramResponder, StreamResponder, TipSource};
 use superblock_wire::{
-    Claim, ClaimDetails, KnownTip, MARKED_DETAILS_REQUEST, Request, Response, StreamResponder, TipSource,
-    datagram::*, decode, encode, mark_nonce, message::encode_batch,
+    Claim, ClaimDetails, KnownTip, MARKED_DETAILS_REQUEST, Request, Response, datagram::*, decode, encode,
+    mark_nonce, message::encode_batch,
 };
 
 use crate::{

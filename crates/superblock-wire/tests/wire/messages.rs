@@ -1,6 +1,7 @@
 use superblock_chain::Hash;
+use superblock_responder::{build_claim, build_details};
 use superblock_wire::{
-    Request, build_claim, build_details, decode, encode,
+    Request, decode, encode,
     message::{
         MAXIMUM_BATCH_LENGTH, MAXIMUM_PENDING_IDS, MAXIMUM_REQUEST_BYTES, encode_batch, list_named_ancestors,
         shorten_hash,

@@ -8,9 +8,10 @@ use std::{
 
 use superblock_chain::Hash;
 use superblock_proof::Prover;
+use superblock_responder::{DatagramResponder, StreamResponder, TipSource, split_body};
 use superblock_wire::{
     Attestation, Complaint, MAXIMUM_MARK_COUNT, MAXIMUM_MONITOR_COUNT, MAXIMUM_RELAYED_ATTESTATIONS_BYTES,
-    Marks, NonceSeed, RelayedAttestations, Request, Response, SignedAttestation, StreamResponder, TipSource,
+    Marks, NonceSeed, RelayedAttestations, Request, Response, SignedAttestation,
     datagram::*,
     decode, encode, mark_nonce,
     message::{MAXIMUM_REQUEST_BYTES, MAXIMUM_SIGNED_CLAIM_BYTES, shorten_hash},

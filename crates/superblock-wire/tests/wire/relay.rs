@@ -1,5 +1,6 @@
 use superblock_chain::Hash;
-use superblock_wire::{ClaimDetails, TipSource, datagram::*, decode, encode, relay::*};
+use superblock_responder::TipSource;
+use superblock_wire::{ClaimDetails, datagram::*, decode, encode, relay::*};
 
 use crate::fixture::{PROVER, create_key_pair, get_genesis_hash};
 

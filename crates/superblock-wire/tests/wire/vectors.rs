@@ -3,8 +3,9 @@
 use std::{fs, path::Path, time::Duration};
 
 use serde_json::{Value, json};
+use superblock_responder::{DatagramResponder, TipSource};
 use superblock_wire::{
-    KeyRotation, PeerAddress, PeerList, Roles, SignedPeerList, TipSource,
+    KeyRotation, PeerAddress, PeerList, Roles, SignedPeerList,
     datagram::*,
     encode, mark_nonce,
     relay::{RelayRequest, shorten_key},

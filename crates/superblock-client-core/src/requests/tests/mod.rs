@@ -7,8 +7,9 @@ mod reported_traffic;
 mod schedule;
 mod streams;
 
+use superblock_responder::split_body;
 use superblock_verifier::{ConnectionFailure, TimeLimit};
-use superblock_wire::datagram::{CHUNK_LENGTH, Cookie, DatagramReply, DatagramRequest, Tag, split_body};
+use superblock_wire::datagram::{CHUNK_LENGTH, Cookie, DatagramReply, DatagramRequest, Tag};
 
 use super::*;
 use crate::scheduler::{LinkProfile, Need, Priority, Scheduler, find_due_time};

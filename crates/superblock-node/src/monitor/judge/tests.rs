@@ -2,8 +2,9 @@ use std::sync::{Arc, LazyLock};
 
 use rand::{SeedableRng, rngs::StdRng};
 use superblock_chain::{Hash, MemoryChain};
+use superblock_responder::{build_claim, build_details};
 use superblock_testkit::chains::{build_branch, build_history, build_prover};
-use superblock_wire::{KeyPair, build_claim, build_details};
+use superblock_wire::KeyPair;
 
 use super::*;
 

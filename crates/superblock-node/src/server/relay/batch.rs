@@ -3,8 +3,9 @@
 use std::{net::IpAddr, sync::Arc};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use superblock_responder::TipSource;
 use superblock_wire::{
-    RelayedAttestations, Response, TipSource,
+    RelayedAttestations, Response,
     datagram::{CHUNK_LENGTH, SignedClaim, Subject},
     encode,
     relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayedClaims, shorten_key},

@@ -9,9 +9,8 @@
 use std::{cmp::Reverse, net::SocketAddr, sync::Arc};
 
 use parking_lot::Mutex;
-use superblock_wire::datagram::{
-    Cookie, DatagramReply, DatagramResponder, MAXIMUM_DATAGRAM_SIZE, PeerRequest,
-};
+use superblock_responder::DatagramResponder;
+use superblock_wire::datagram::{Cookie, DatagramReply, MAXIMUM_DATAGRAM_SIZE, PeerRequest};
 use tokio::{
     net::UdpSocket,
     task::JoinSet,

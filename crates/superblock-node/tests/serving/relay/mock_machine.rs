@@ -7,8 +7,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use superblock_responder::TipSource;
 use superblock_wire::{
-    Claim, KeyPair, PeerAddress, TipSource,
+    Claim, KeyPair, PeerAddress,
     datagram::{Cookie, DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Nonce, SignedClaim},
 };
 use tokio::{net::UdpSocket, task::JoinSet};

@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use rand::seq::IteratorRandom;
+use superblock_responder::TipSource;
 use superblock_wire::{
-    Complaint, NonceSeed, TipSource,
+    Complaint, NonceSeed,
     datagram::{DatagramReply, DatagramRequest, SignedClaim, Tag},
 };
 use tokio::time::sleep;

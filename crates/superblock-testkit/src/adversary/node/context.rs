@@ -3,7 +3,8 @@
 use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
-use superblock_wire::{Attestation, KeyPair, NetworkFile, TipSource, relay::shorten_key};
+use superblock_responder::TipSource;
+use superblock_wire::{Attestation, KeyPair, NetworkFile, relay::shorten_key};
 use tokio::sync::watch;
 
 use super::schedule::{Audience, Schedule};

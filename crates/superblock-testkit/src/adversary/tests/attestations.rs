@@ -2,8 +2,9 @@
 
 use rand::SeedableRng;
 use rand_pcg::Pcg64Mcg;
+use superblock_responder::{build_claim, build_details};
 use superblock_wire::{
-    Attestation, KeyPair, MAXIMUM_LIST_VERSION, build_claim, build_details,
+    Attestation, KeyPair, MAXIMUM_LIST_VERSION,
     relay::{RelayRequest, shorten_key},
 };
 

@@ -191,7 +191,7 @@ fn two_seeds_share_a_cheap_tip_and_one_names_the_honest_ancestors() {
     for [streamer, voucher] in adversaries.as_chunks().0 {
         assert_eq!(streamer.tip(), voucher.tip());
         assert!(streamer.tip().work > HONEST.tip().work && has_verifying_proof(streamer));
-        let honest_ancestors = superblock_wire::build_claim(&HONEST, true).ancestors;
+        let honest_ancestors = superblock_responder::build_claim(&HONEST, true).ancestors;
         assert_ne!(streamer.tips[0].claim.0.ancestors, honest_ancestors);
         assert_eq!(voucher.tips[0].claim.0.ancestors, honest_ancestors);
     }

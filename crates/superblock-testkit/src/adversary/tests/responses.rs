@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use superblock_proof::{OpeningRequest, Proof};
+use superblock_responder::{DatagramResponder, StreamResponder, build_claim};
 use superblock_wire::{
-    KeyPair, Request, Response, StreamResponder, build_claim,
-    datagram::{ByteRange, DatagramReply, DatagramRequest, DatagramResponder, STRIPE_LENGTH, Tag},
+    KeyPair, Request, Response,
+    datagram::{ByteRange, DatagramReply, DatagramRequest, STRIPE_LENGTH, Tag},
     decode, encode,
     message::{encode_batch, shorten_hash},
 };

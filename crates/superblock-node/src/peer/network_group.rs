@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 /// The public addresses that one operator is likely to control together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum NetworkGroup {
+pub(super) enum NetworkGroup {
     /// The /16 prefix.
     Ipv4([u8; 2]),
     /// The /32 prefix.
@@ -13,7 +13,7 @@ pub enum NetworkGroup {
 
 impl NetworkGroup {
     /// Returns `None` for loopback, private and link-local addresses, which have no group.
-    pub fn from_ip_address(ip_address: IpAddr) -> Option<Self> {
+    pub(super) fn from_ip_address(ip_address: IpAddr) -> Option<Self> {
         match ip_address.to_canonical() {
             IpAddr::V4(ip) if ip.is_loopback() || ip.is_private() || ip.is_link_local() => None,
             IpAddr::V6(ip) if ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local() => None,

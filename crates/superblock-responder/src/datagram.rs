@@ -3,17 +3,18 @@
 use std::{net::SocketAddr, time::Duration};
 
 use superblock_chain::Hash;
-
-use super::{
-    CHUNK_LENGTH, Chunk, Cookie, CookieFields, CookieKey, CookieKind, DatagramReply, DatagramRequest,
-    LARGE_CHUNK_LENGTH, MAXIMUM_BODY_LENGTH, MAXIMUM_WAIT, Nonce, STRIPE_LENGTH, SignedClaim, Tag,
-    set_overload_mark, split_bundle,
-};
-use crate::{
-    AdmissionStage, EntryStatus, KeyPair, Ticket, TipSource, encode,
-    known_tip::{build_known_tips, is_marked_nonce},
+use superblock_wire::{
+    EntryStatus, KeyPair, Ticket,
+    datagram::{
+        CHUNK_LENGTH, Chunk, Cookie, CookieFields, CookieKey, CookieKind, DatagramReply, DatagramRequest,
+        LARGE_CHUNK_LENGTH, MAXIMUM_BODY_LENGTH, MAXIMUM_WAIT, STRIPE_LENGTH, Tag, set_overload_mark,
+        split_bundle,
+    },
+    encode,
     message::shorten_hash,
 };
+
+use crate::{AdmissionStage, TipSource, build_status, claims::sign_current_claims};
 
 /// Answers batches of datagrams. It keeps nothing about a client.
 #[derive(Clone)]
@@ -45,32 +46,6 @@ pub fn split_body(tag: Tag, body: &[u8], offset: u32, length: u32) -> impl Itera
 pub fn build_single_reply(tag: Tag, body: &[u8]) -> DatagramReply {
     let reply = split_body(tag, body, 0, CHUNK_LENGTH).next().filter(|_| body.len() <= CHUNK_LENGTH as usize);
     reply.unwrap_or(DatagramReply::Unavailable { tag })
-}
-
-/// Returns the claim of `source` for each of `nonces`, with its known tips for those that ask for them.
-pub(crate) fn sign_current_claims(
-    genesis: &Hash,
-    key_pair: &KeyPair,
-    source: &dyn TipSource,
-    nonces: &[Nonce],
-) -> Vec<SignedClaim> {
-    if nonces.is_empty() {
-        return Vec::new();
-    }
-    let (claim, details) = source.get_claim();
-    let byte_limit = SignedClaim::count_free_bytes(&claim, &details);
-    let known_tips = build_known_tips(source, claim.tip.header.work, claim.is_ready, byte_limit);
-    if known_tips.is_empty() {
-        return SignedClaim::sign_batch(genesis, key_pair, claim, details, nonces);
-    }
-    let (marked_nonces, other_nonces): (Vec<_>, Vec<_>) =
-        nonces.iter().partition(|nonce| is_marked_nonce(nonce));
-    let mut batches = [
-        SignedClaim::sign_batch(genesis, key_pair, claim, details, &other_nonces),
-        SignedClaim::sign_with_known_tips(genesis, key_pair, claim, details, &known_tips, &marked_nonces),
-    ]
-    .map(Vec::into_iter);
-    nonces.iter().filter_map(|nonce| batches[usize::from(is_marked_nonce(nonce))].next()).collect()
 }
 
 impl DatagramResponder {
@@ -138,8 +113,8 @@ impl DatagramResponder {
             match *request {
                 DatagramRequest::Claim { stripe, .. } => {
                     let signed = signed_claims.next().expect("each nonce was signed");
-                    let stripe = stripe.filter(|_| signed.known_tips.is_empty()).and_then(|range| {
-                        let tip = shorten_hash(&signed.claim.tip.compute_hash());
+                    let stripe = stripe.filter(|_| signed.known_tips().is_empty()).and_then(|range| {
+                        let tip = shorten_hash(&signed.get_unverified_claim().0.tip.compute_hash());
                         let update = source.find_update(&tip, range.rounded_height, None)?;
                         split_into_chunks(&update, range.offset, range.length.min(STRIPE_LENGTH)).next()
                     });
@@ -149,10 +124,8 @@ impl DatagramResponder {
                     let ticket = self.create_ticket(address, now, source.get_wait(AdmissionStage::Hello));
                     if wait_limit_ms.is_none_or(|limit| ticket.wait_ms <= limit) {
                         let attest = attest.as_ref().filter(|_| ticket.wait_ms == 0);
-                        let status = EntryStatus {
-                            is_attesting: attest.is_some(),
-                            ..EntryStatus::build(source, ticket)
-                        };
+                        let status =
+                            EntryStatus { is_attesting: attest.is_some(), ..build_status(source, ticket) };
                         send_reply(index, DatagramReply::Hello { tag, status });
                         if let Some(request) = attest {
                             send_reply(

@@ -4,15 +4,25 @@ use std::{sync::Arc, time::Duration};
 
 use superblock_chain::{Hash, ReadError, Work};
 use superblock_proof::{BlockChecksum, Prover, Update};
-
-use crate::{
-    AdmissionStage, Attestation, Claim, ClaimDetails, Complaint, KnownTip, ProcessId, RelayedAttestations,
-    Request, build_claim, build_details,
-    datagram::encode_query_body,
-    encode,
+use superblock_wire::{
+    Attestation, Claim, ClaimDetails, Complaint, EntryStatus, KnownTip, ProcessId, RelayedAttestations,
+    Request, Ticket, encode,
     message::{ShortHash, shorten_hash},
     relay::{RelayRequest, RelayedClaims},
 };
+
+use crate::{build_claim, build_details, encode_query_body};
+
+/// The requests at which [`TipSource::get_wait`] can defer a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdmissionStage {
+    /// A hello without a cookie.
+    Hello,
+    /// A request with a cookie that came without a wait.
+    Request,
+    /// A request with a ticket that is due.
+    DueTicket,
+}
 
 /// The tips that a node serves. An `Arc<Prover>` is a ready node that serves one tip.
 pub trait TipSource {
@@ -129,4 +139,16 @@ impl TipSource for Arc<Prover> {
 pub fn encode_update(prover: &Prover, stored_height: u64) -> Result<Arc<[u8]>, ReadError> {
     let rounded_height = Update::round_height(prover.view().consensus(), stored_height);
     Ok(encode(&Update::build(prover, rounded_height)?).into())
+}
+
+/// Returns the status of `source`.
+pub fn build_status(source: &dyn TipSource, ticket: Ticket) -> EntryStatus {
+    EntryStatus {
+        ticket,
+        list_version: source.get_list_version(),
+        is_busy: source.is_busy(),
+        is_ready: source.is_ready(),
+        tip: shorten_hash(&source.get_current_prover().tip().hash),
+        is_attesting: false,
+    }
 }

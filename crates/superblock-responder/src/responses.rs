@@ -4,8 +4,7 @@ use superblock_chain::ReadError;
 use superblock_proof::{
     AncestryProof, InclusionProof, MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Opening, Prover,
 };
-
-use crate::message::{
+use superblock_wire::message::{
     Claim, ClaimDetails, DecodeError, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, Request, Response,
     SEGMENT_HEADER_LIMIT, ShortHash, UPDATE_HEADER_LIMIT, encode, get_ancestor_heights, get_parent_heights,
     shorten_hash,

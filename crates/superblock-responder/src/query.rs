@@ -1,11 +1,11 @@
 //! The requests that a datagram can carry, and the bodies of their replies.
 
 use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Prover};
+use superblock_wire::{Request, datagram::MAXIMUM_BODY_LENGTH, encode};
 
-use super::MAXIMUM_BODY_LENGTH;
-use crate::{Request, RespondError, build_responses, encode};
+use crate::{RespondError, build_responses};
 
-/// Returns whether a [`Query`](super::DatagramRequest::Query) may carry `request`.
+/// Returns whether a [`Query`](superblock_wire::datagram::DatagramRequest::Query) may carry `request`.
 pub fn is_query_request(request: &Request) -> bool {
     match request {
         Request::Opening(opening) => {
@@ -16,7 +16,7 @@ pub fn is_query_request(request: &Request) -> bool {
     }
 }
 
-/// Returns the body for a [`Query`](super::DatagramRequest::Query): the encoded `Vec<Response>` of [`build_responses`].
+/// Returns the body for a [`Query`](superblock_wire::datagram::DatagramRequest::Query): the encoded `Vec<Response>` of [`build_responses`].
 /// It is `None` if a query may not carry `request`, or if it would exceed [`MAXIMUM_BODY_LENGTH`].
 pub fn encode_query_body(prover: &Prover, request: &Request) -> Result<Option<Vec<u8>>, RespondError> {
     if !is_query_request(request) {

@@ -3,13 +3,16 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use superblock_proof::Prover;
+use superblock_wire::{
+    KeyPair, MARKED_DETAILS_REQUEST, StreamHello, Ticket,
+    datagram::{CookieFields, CookieKey, CookieKind},
+    message::{MAXIMUM_BATCH_LENGTH, Request, Response, decode},
+};
 
 use crate::{
-    AdmissionStage, EntryStatus, KeyPair, MARKED_DETAILS_REQUEST, StreamHello, Ticket, TipSource,
-    datagram::{CookieFields, CookieKey, CookieKind, sign_current_claims},
-    known_tip::build_known_tips,
-    message::{MAXIMUM_BATCH_LENGTH, Request, Response, decode},
-    responder::{RespondError, build_details, build_responses, encode_responses},
+    AdmissionStage, RespondError, TipSource, build_details, build_responses, build_status,
+    claims::{build_known_tips, sign_current_claims},
+    encode_responses,
 };
 
 /// The honest node's side of one connection.
@@ -75,7 +78,7 @@ impl StreamResponder {
             return Ok(vec![Response::SignedClaim { known_tips: signed.known_tips().to_vec(), signed }]);
         }
         if StreamHello::from_request(request).is_some() {
-            return Ok(vec![Response::Hello(EntryStatus::build(source, self.ticket))]);
+            return Ok(vec![Response::Hello(build_status(source, self.ticket))]);
         }
         let (signing_key, accepts_known_tips) = (self.key_pair.signing_key(), self.accepts_known_tips);
         let (prover, is_ready) = self.get_selection(source);
@@ -135,7 +138,7 @@ pub fn build_wait_response(source: &dyn TipSource, request: &Request) -> Option<
     });
     let fields = CookieFields { kind: CookieKind::Ticket, time: Duration::ZERO, serial: 0 };
     let cookie = CookieKey([0; 16]).create_cookie(fields, SocketAddr::from(([0; 4], 0)));
-    (!wait.is_zero()).then(|| Response::Wait(EntryStatus::build(source, Ticket::new(cookie, wait))))
+    (!wait.is_zero()).then(|| Response::Wait(build_status(source, Ticket::new(cookie, wait))))
 }
 
 /// Returns the response to a batch whose tip `source` does not serve.
