@@ -15,7 +15,7 @@ use superblock_wire::NetworkFile;
 
 use crate::support::{Process, Workspace, copy_directory, fetch_body, fetch_tip, wait_until};
 
-const VERSIONS: [&str; 2] = ["0.2.0", "0.3.0"];
+const VERSIONS: [&str; 3] = ["0.2.0", "0.3.0", "0.4.0"];
 /// The version of the signed list of release 0.3.0.
 const LIST_VERSION: u64 = 1_799_430_424_209;
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -142,13 +142,26 @@ async fn wallet_keeps_its_tip_and_proves_a_stored_payment() {
 
 #[tokio::test]
 async fn node_keeps_its_signed_list_and_its_pool() {
-    let fixture = Fixture::copy_release("0.3.0");
-    let (_process, node) = fixture.start_ready_node();
-    let status: Value = serde_json::from_slice(&fetch_body(&node, "/v1/status").unwrap()).unwrap();
-    assert_eq!(status["peer_list_version"], LIST_VERSION);
-    let id = fixture.expected["pending_id"].as_str().unwrap().parse().unwrap();
-    let report = fixture.open_client(&node).confirm(id, TIMEOUT).await.unwrap();
-    assert_eq!(report.to_payment().status, PaymentStatus::Pending);
+    for fixture in VERSIONS[1..].iter().copied().map(Fixture::copy_release) {
+        // A stored send would refill the pool.
+        fs::remove_file(fixture.workspace.get_path("wallet.state")).unwrap();
+        let (_process, node) = fixture.start_ready_node();
+        let status: Value = serde_json::from_slice(&fetch_body(&node, "/v1/status").unwrap()).unwrap();
+        let list = String::from_utf8(fixture.workspace.read_file("peers.toml")).unwrap();
+        assert!(list.starts_with(&format!("version = {}\n", status["peer_list_version"])), "{status}");
+        let id = fixture.expected["pending_id"].as_str().unwrap().parse().unwrap();
+        let report = fixture.open_client(&node).confirm(id, TIMEOUT).await.unwrap();
+        assert_eq!(report.to_payment().status, PaymentStatus::Pending);
+    }
+}
+
+#[test]
+fn wallet_keeps_its_stored_send() {
+    for Fixture { workspace, expected } in VERSIONS[2..].iter().copied().map(Fixture::copy_release) {
+        let report = workspace.run_json("send --list --network network.toml --state wallet.state", 0);
+        let [send] = &report["sends"].as_array().unwrap()[..] else { panic!("{report}") };
+        assert_eq!((&send["id"], &send["status"]), (&expected["pending_id"], &json!("pending")));
+    }
 }
 
 #[tokio::test]
