@@ -18,11 +18,17 @@ use tokio_socks::{Error::*, TargetAddr, tcp::Socks5Stream};
 
 /// Version 5, the command CONNECT and a reserved byte.
 const CONNECT_PREFIX: [u8; 3] = [5, 1, 0];
-/// The greeting involves no peer. A proxy that takes longer for it has failed, well within a window behind a proxy.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(8);
+/// The version of the authentication by password.
+const CREDENTIALS_PREFIX: [u8; 1] = [1];
+/// The time for the proxy's answer to the greeting, and again to the credentials. Neither involves a peer.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// Sets its flag when the CONNECT is written. `tokio_socks` does not report that step.
-struct RequestWriter<'a>(WriteHalf<'a>, &'a AtomicBool);
+/// Records the steps of the handshake, which `tokio_socks` does not report.
+struct RequestWriter<'a> {
+    writer: WriteHalf<'a>,
+    has_credentials: &'a AtomicBool,
+    has_request: &'a AtomicBool,
+}
 
 impl AsyncWrite for RequestWriter<'_> {
     fn poll_write(
@@ -30,16 +36,17 @@ impl AsyncWrite for RequestWriter<'_> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.1.fetch_or(bytes.starts_with(&CONNECT_PREFIX), Relaxed);
-        Pin::new(&mut self.0).poll_write(context, bytes)
+        self.has_credentials.fetch_or(bytes.starts_with(&CREDENTIALS_PREFIX), Relaxed);
+        self.has_request.fetch_or(bytes.starts_with(&CONNECT_PREFIX), Relaxed);
+        Pin::new(&mut self.writer).poll_write(context, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
+        Pin::new(&mut self.writer).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        Pin::new(&mut self.writer).poll_shutdown(context)
     }
 }
 
@@ -57,11 +64,15 @@ pub(super) async fn open_tunnel(
         Host::Name(name) => TargetAddr::Domain(name.into(), peer.port),
     };
     let (user_name, password) = (peer.key.to_string(), format!("{password:032x}"));
-    let ((reader, writer), has_request) = (stream.split(), AtomicBool::new(false));
-    let socket = join(reader, RequestWriter(writer, &has_request));
+    let ((reader, writer), [has_credentials, has_request]) = (stream.split(), &<[AtomicBool; 2]>::default());
+    let socket = join(reader, RequestWriter { writer, has_credentials, has_request });
     let mut handshake =
         pin!(Socks5Stream::connect_with_password_and_socket(socket, target, &user_name, &password));
-    let result = match timeout(GREETING_TIMEOUT, &mut handshake).await {
+    let mut result = timeout(GREETING_TIMEOUT, &mut handshake).await;
+    if result.is_err() && has_credentials.load(Relaxed) {
+        result = timeout(GREETING_TIMEOUT, &mut handshake).await;
+    }
+    let result = match result {
         Ok(result) => result,
         Err(_) if has_request.load(Relaxed) => handshake.await,
         Err(cause) => Err(Io(cause.into())),

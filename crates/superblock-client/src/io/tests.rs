@@ -348,6 +348,27 @@ async fn a_proxy_that_does_not_answer_its_greeting_is_a_local_failure() {
 }
 
 #[tokio::test]
+async fn a_proxy_has_4_s_for_its_greeting_and_4_s_more_for_the_credentials() {
+    for (asks_for_credentials, expected_seconds) in [(false, 4), (true, 8)] {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = proxy.local_addr().unwrap();
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        let mut proxy_stream = proxy.accept().await.unwrap().0;
+        if asks_for_credentials {
+            proxy_stream.write_all(&[5, 2]).await.unwrap();
+            stream.readable().await.unwrap();
+        }
+        stream.writable().await.unwrap();
+        tokio::time::pause();
+        let (start_time, peer) = (tokio::time::Instant::now(), PeerAddress::new(PublicKey([1; 32]), address));
+        let error = super::socks::open_tunnel(&mut stream, &peer, 0).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::NetworkUnreachable);
+        assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
+        tokio::time::resume();
+    }
+}
+
+#[tokio::test]
 async fn a_request_is_unsent_if_the_proxy_hangs_after_the_connect_request() {
     let (mut session, proxy) = create_proxy_session().await;
     let _stream = tokio::select! {
