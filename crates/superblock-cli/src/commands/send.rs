@@ -13,7 +13,7 @@ use crate::{
     payment_text::{describe_send, describe_send_status},
 };
 
-/// Send a transaction to 8 random peers. Sending the same bytes again is safe.
+/// Send a transaction to at least 8 random peers, or to an entry if it reaches none. Sending the same bytes again is safe.
 ///
 /// The exit status is 3 if no peer accepted it. With the status `unknown`, it can be mined all the same.
 #[derive(clap::Args)]

@@ -91,6 +91,7 @@ fn false_marks_of_peers_that_withhold_data_cause_no_refusal_and_little_delay() {
             }
         }
     }
+    assert!(longest_time < to_duration(42_000), "longest_time is {longest_time:?}, above its ceiling");
     assert_meets_released_limit(longest_time, 7000);
 }
 
@@ -263,7 +264,7 @@ fn a_sync_without_udp_whose_requests_are_delayed_makes_few_connects() {
     let [mut setup, _] = set_up_both_clients(vec![delay_rounds(&HONEST, to_duration(3000)); 20]);
     (setup.options.transport, setup.options.direct_peer_count) = (Transport::Streams, 1);
     let connect_count = count_connects(&setup.run_sync());
-    assert!(connect_count <= 110, "connect_count is {connect_count}, above its ceiling");
+    assert!(connect_count <= 8, "connect_count is {connect_count}, above its ceiling");
     assert!(connect_count <= 3, "L2: a sync without UDP makes many connects: {connect_count}");
 }
 

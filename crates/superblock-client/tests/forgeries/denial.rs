@@ -84,7 +84,7 @@ fn many_claimants_of_inflated_superblocks_must_answer_samples_before_their_proof
 
 /// Syncs against 1, 3 and 7 of 20 peers, each with its own fork, and describes each sync that lacks the
 /// honest tip, or takes more than 20 s on a link of 100 ms.
-fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) -> Vec<(bool, String)> {
+fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) -> Vec<String> {
     let build_peer = |seed| {
         let mut options = build_options(strategy, seed, fault);
         options.datagram_fault = Some(datagram_fault);
@@ -103,13 +103,11 @@ fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) 
             if result != Ok(true) || (round_trip_ms == 100 && record.elapsed > Duration::from_secs(20)) {
                 let case =
                     format!("{strategy}, {fault}, {datagram_fault}, seeds {seeds:?}, {round_trip_ms} ms");
-                let is_within_ceiling = result == Ok(true) && record.elapsed <= Duration::from_secs(24);
-                let description = format!(
+                misses.push(format!(
                     "{case}, returning {}: {result:?} after {:.1?}",
                     stored.is_some(),
                     record.elapsed
-                );
-                misses.push((is_within_ceiling, description));
+                ));
             }
         }
     }
@@ -118,12 +116,11 @@ fn list_misses(strategy: Strategy, fault: Fault, datagram_fault: DatagramFault) 
 
 #[track_caller]
 fn assert_bounded_delays(cases: impl IntoIterator<Item = (Strategy, Fault, DatagramFault)>) {
-    let misses = cases
+    let misses: Vec<_> = cases
         .into_iter()
-        .flat_map(|(strategy, fault, datagram_fault)| list_misses(strategy, fault, datagram_fault));
-    let (are_within_ceiling, misses): (Vec<_>, Vec<_>) = misses.unzip();
-    assert!(!are_within_ceiling.contains(&false), "{}", misses.join("\n"));
-    assert!(misses.is_empty(), "T67: stallers delay a sync by over 20 s\n{}", misses.join("\n"));
+        .flat_map(|(strategy, fault, datagram_fault)| list_misses(strategy, fault, datagram_fault))
+        .collect();
+    assert!(misses.is_empty(), "{}", misses.join("\n"));
 }
 
 const SLOW_FAULTS: [Fault; 8] = [

@@ -72,7 +72,7 @@ fn marks_arrive_while_udp_is_blocked() {
 #[test]
 #[should_panic(expected = "T67: ")]
 fn attestations_over_noise_show_that_udp_is_no_longer_passed() {
-    let longest_time = assert_marks_arrive(100, 20_000, |setup| {
+    let longest_time = assert_marks_arrive(100, 6000, |setup| {
         (setup.blocks_udp, setup.options.has_used_datagrams) = (true, true)
     });
     assert_meets_released_limit(longest_time, 4000);
