@@ -8,13 +8,18 @@ Each entry records one decision with its options, measurements and wrong guesses
 1. **What a phone verifies.** [header-and-proof-layout](header-and-proof-layout.md), [suffix-length-and-close-race](suffix-length-and-close-race.md),
    and [security-holes](security-holes.md) for the attacks that shaped both.
 2. **How it decides.** [trusted-core](trusted-core.md), then [late-claims](late-claims.md) and [dispute-costs](dispute-costs.md).
-   [monitors](monitors.md) and [one-evidence](one-evidence.md) close what silence and late claims left open.
-3. **How claims travel.** [transport](transport.md), [datagram-claims](datagram-claims.md), [relayed-claims](relayed-claims.md), [relay-capacity](relay-capacity.md).
-4. **Overload.** [admission](admission.md) is the design. [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
-   [node-scheduler](node-scheduler.md) divides a node's time.
-5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [range-table](range-table.md), [peer-network](peer-network.md).
-6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [queries-on-the-scheduler](queries-on-the-scheduler.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md).
-7. **How it is checked.** [checks-that-can-fail](checks-that-can-fail.md), [simulator-judge](simulator-judge.md), [mutation-testing](mutation-testing.md).
+   [monitors](monitors.md), [monitor-marks](monitor-marks.md) and [one-evidence](one-evidence.md) close what silence and late claims left open.
+   [window-rule](window-rule.md) says when silence counts.
+3. **How claims travel.** [transport](transport.md), [datagram-claims](datagram-claims.md), [relayed-claims](relayed-claims.md), [relay-capacity](relay-capacity.md),
+   [packets](packets.md), and [entries](entries.md) for wallets behind firewalls.
+4. **Overload.** [admission](admission.md) is the node's design, and [scheduler](scheduler.md) the wallet's. [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
+   [node-scheduler](node-scheduler.md) divides a node's time. [time-breakdown](time-breakdown.md) measures 2 million phones.
+5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [range-table](range-table.md), [peer-network](peer-network.md),
+   [transaction-relay](transaction-relay.md), [fair-pool](fair-pool.md), [backup](backup.md).
+6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [queries-on-the-scheduler](queries-on-the-scheduler.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md),
+   [names](names.md), [browser](browser.md).
+7. **How it is checked.** [checks-that-can-fail](checks-that-can-fail.md), [simulator-judge](simulator-judge.md), [mutation-testing](mutation-testing.md),
+   [promise-check-0.5](promise-check-0.5.md).
 
 ## All decisions
 

@@ -36,6 +36,7 @@ fn a_sync_whose_data_is_dropped_makes_few_connects() {
     }
 }
 
+/// If the first entry is dead, the next hello follows after 0.3 s, and the windows of the dead peers start that much later.
 #[test]
 #[should_panic(expected = "T67: ")]
 fn marks_without_loss_cost_only_the_delay_of_a_relay() {
@@ -77,6 +78,7 @@ fn false_marks_do_not_hide_an_honest_peer() {
     assert!(adoption_count > 0, "every sync refused");
 }
 
+/// While only busy machines have answered, the sync asks one further peer at a time, 3 to 9 s apart.
 #[test]
 #[should_panic(expected = "T67: ")]
 fn false_marks_of_peers_that_withhold_data_cause_no_refusal_and_little_delay() {

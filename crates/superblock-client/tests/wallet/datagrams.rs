@@ -43,6 +43,7 @@ async fn new_and_returning_phones_need_two_round_trips_and_ten_datagrams() {
     assert_eq!((network.count_connections(), network.list_datagrams().len()), (0, 20));
 }
 
+/// The hello takes a round trip of its own on the connection.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "T67: ")]
 async fn blocked_udp_falls_back_to_tcp_after_a_bounded_delay() {

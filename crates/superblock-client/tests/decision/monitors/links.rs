@@ -69,6 +69,7 @@ fn marks_arrive_while_udp_is_blocked() {
     assert_marks_arrive(100, 4000, |setup| setup.blocks_udp = true);
 }
 
+/// Where UDP has worked before, the first connect follows the fourth hello, after 4.5 s.
 #[test]
 #[should_panic(expected = "T67: ")]
 fn attestations_over_noise_show_that_udp_is_no_longer_passed() {
@@ -88,6 +89,7 @@ fn marks_arrive_if_only_the_first_datagram_passes() {
     assert_marks_arrive(100, 10_000, |setup| setup.reply_filter = ReplyFilter::First(1));
 }
 
+/// A connection that is reset during its hello is replaced only by the next hedge, and the intervals of the hedges double.
 #[test]
 #[should_panic(expected = "T67: ")]
 fn marks_arrive_while_the_link_resets_half_of_all_connections() {
