@@ -37,6 +37,8 @@ const SESSION_SECONDS: f64 = 30.0;
 const COST_SECONDS: f64 = 1.0;
 const COST_SESSION_COUNT: f64 = 16.0;
 const MAXIMUM_AUDIT_PACKETS: f64 = 90.0;
+/// The weight of a heavy source in that mean. It matters only where nearly all phones share a few addresses.
+const HEAVY_COST_WEIGHT: f64 = 1.0 / 16.0;
 /// The time after a deferral in which wallets of 0.4.0 keep to their share. A short queue is often empty.
 const CONTENTION_SECONDS: f64 = 2.0;
 /// A claimant's cookie books ahead of the calendar only while that wait is shorter than this.
@@ -466,15 +468,14 @@ impl Gate {
 
     fn serve_request(&mut self, now: f64, arrival: &Arrival, usage: Usage, session: Session) -> Decision {
         arrival.hash_session().inspect(|hash| self.sessions.insert_session(*hash, session));
-        // Neither repeats nor a few heavy sources may raise the cost, and with it everyone's wait.
-        if usage.count_doublings() == 0.0 {
-            match session {
-                Session::Admitted { request_count: 1, .. } => self.audit_samples.1 += 1.0,
-                _ if arrival.is_query && !arrival.flags.follows_loss => {
-                    self.audit_samples.0 += arrival.packet_count
-                }
-                _ => {}
+        // Repeats may not raise the cost, and with it everyone's wait.
+        let weight = if usage.count_doublings() == 0.0 { 1.0 } else { HEAVY_COST_WEIGHT };
+        match session {
+            Session::Admitted { request_count: 1, .. } => self.audit_samples.1 += weight,
+            _ if arrival.is_query && !arrival.flags.follows_loss => {
+                self.audit_samples.0 += weight * arrival.packet_count
             }
+            _ => {}
         }
         if matches!(session, Session::Admitted { request_count: ..=LOSS_SAMPLE_LIMIT, .. }) {
             self.record_request(now, arrival.source, usage, arrival.flags);
