@@ -131,6 +131,7 @@ def verify_load_reports(signing_keys: dict[bytes, bytes], unix_time: int, datagr
     for bit_count in (32, 64, 1, 1):
         reader.read_varint(bit_count)
     reader.read_bytes(SHORT_HASH_BYTES)
+    reader.read_varint(128)
     while reader.offset < len(datagram):
         fields, signature = reader.read_bytes(12), reader.read_bytes(64)
         witness, report_time, wait = fields[:4], int.from_bytes(fields[4:8]), int.from_bytes(fields[8:])

@@ -149,6 +149,7 @@ pub fn build_status(source: &dyn TipSource, ticket: Ticket) -> EntryStatus {
         is_busy: source.is_busy(),
         is_ready: source.is_ready(),
         tip: shorten_hash(&source.get_current_prover().tip().hash),
+        work: source.get_current_prover().tip().work,
         is_attesting: false,
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use superblock_chain::Hash;
+use superblock_chain::{Hash, Work};
 
 use crate::{Request, datagram::Cookie, decode, message::ShortHash};
 
@@ -44,6 +44,8 @@ pub struct EntryStatus {
     pub is_ready: bool,
     /// The node's tip. It only tells the client which data to request.
     pub tip: ShortHash,
+    /// The work of `tip`. It only tells the client whether to look for another entry.
+    pub work: Work,
     /// Whether the attestations that a hello datagram has asked for will follow. The reply's type byte carries it.
     #[serde(skip)]
     pub is_attesting: bool,
@@ -51,7 +53,7 @@ pub struct EntryStatus {
 
 impl EntryStatus {
     /// The size limit of its encoding.
-    pub(crate) const MAXIMUM_SIZE: usize = size_of::<Cookie>() + 5 + 10 + 2 + size_of::<ShortHash>();
+    pub(crate) const MAXIMUM_SIZE: usize = size_of::<Cookie>() + 5 + 10 + 2 + size_of::<ShortHash>() + 19;
 }
 
 /// States that a connection's client accepts a [`Response::Wait`](crate::Response::Wait).

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use superblock_chain::Work;
 use superblock_verifier::{Endpoint, RequestId, Timeouts};
 use superblock_wire::{
     EntryStatus, MARKED_DETAILS_REQUEST, PublicKey, Request, StreamHello, Ticket,
@@ -59,8 +60,8 @@ impl Tickets {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Greeting {
     pub(crate) list_version: u64,
-    /// The machine's tip, if it is ready and has named one.
-    pub(crate) tip: Option<ShortHash>,
+    /// The machine's tip with its work, if it is ready and has named one.
+    pub(crate) tip: Option<(ShortHash, Work)>,
     pub(crate) is_catching_up: bool,
 }
 
@@ -191,7 +192,7 @@ impl RequestTable {
     ) {
         let (machine, now) = (self.machines.entry(endpoint).or_default(), timeouts.clock().elapsed());
         let is_admitted = machine.greeting.is_some() && machine.cookie.is_some_and(|own| own.due_time <= now);
-        let (tip, is_catching_up) = (status.is_ready.then_some(status.tip), !status.is_ready);
+        let (tip, is_catching_up) = (status.is_ready.then_some((status.tip, status.work)), !status.is_ready);
         machine.greeting = Some(Greeting { list_version: status.list_version, tip, is_catching_up });
         (machine.is_busy, machine.accepts_bundles) = (status.is_busy, true);
         self.status_count += 1;

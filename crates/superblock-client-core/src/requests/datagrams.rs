@@ -226,7 +226,9 @@ impl RequestTable {
                 self.record_claim_cookie(endpoint, cookie, has_mark, now);
                 self.machines.entry(endpoint).or_default().greeting = Some(Greeting {
                     list_version: details.list_version,
-                    tip: claim.is_ready.then(|| shorten_hash(&claim.tip.compute_hash())),
+                    tip: claim
+                        .is_ready
+                        .then(|| (shorten_hash(&claim.tip.compute_hash()), claim.tip.header.work)),
                     is_catching_up: !claim.is_ready,
                 });
             }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use superblock_client_core::sync::{Transport, UndecidedReason};
+use superblock_proof::Prover;
 use superblock_responder::AdmissionStage;
 use superblock_simulator::{SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
     adversary::{Action, RelayFault},
-    chains::build_false_claim,
+    chains::{build_false_claim, build_stored_chain},
 };
 use superblock_wire::{
     Request, Response, StreamHello,
@@ -383,5 +384,50 @@ fn an_undrawn_entry_of_a_heavier_false_chain_has_no_veto() {
             assert_eq!(record.outcome.peers.len(), 8);
             assert!(record.outcome.header_count < 8 + HONEST.proof().headers().len());
         }
+    }
+}
+
+/// Every third peer is idle on a deep fork, and the others are busy. Returns the datagrams that each of those others has
+/// received, for the syncs that have sent a hello to the fork.
+fn run_syncs_during_fork(stored: Option<&Prover>) -> Vec<Vec<Vec<DatagramRequest>>> {
+    let (rival, honest) = (build_fork(5000, 2100), SimulatedPeer::from_prover(&HONEST).add_overload_marks());
+    let peers = [SimulatedPeer::from_prover(&rival), honest.clone(), honest];
+    let peers = peers.into_iter().cycle().take(LIST_LENGTH).collect();
+    let records = run_syncs(peers, 30, |setup| setup.stored = stored.map(build_stored_chain));
+    records.iter().for_each(assert_adopts_honest_tip);
+    let has_hello_to_fork = |record: &&SyncRecord| {
+        let mut datagrams = record.peers.iter().step_by(3).flat_map(|peer| &peer.datagrams);
+        datagrams.any(|(_, request)| matches!(request, DatagramRequest::Hello { .. }))
+    };
+    let datagrams = Vec::from_iter(records.iter().filter(has_hello_to_fork).map(|record| {
+        let honest_peers = record.peers.chunks(3).flat_map(|peers| &peers[1..]);
+        honest_peers.map(|peer| peer.datagrams.iter().map(|(_, request)| request.clone()).collect()).collect()
+    }));
+    assert!(datagrams.len() >= 5);
+    datagrams
+}
+
+#[test]
+fn an_idle_entry_below_the_stored_chain_is_replaced_before_any_direct_claim() {
+    for peers in run_syncs_during_fork(Some(&build_fork(1000, 0))) {
+        assert_eq!(peers.iter().filter(|datagrams| !datagrams.is_empty()).count(), 1, "{peers:?}");
+    }
+}
+
+#[test]
+fn a_new_phone_whose_entry_lacks_the_tip_still_locates_the_fork_in_one_round() {
+    let is_search = |request: &&DatagramRequest| matches!(request, DatagramRequest::Query { request: Request::Opening(own), .. } if !own.prefix_sizes.is_empty());
+    for peers in run_syncs_during_fork(None) {
+        assert_eq!(peers.iter().flatten().filter(is_search).count(), 1);
+    }
+}
+
+#[test]
+fn a_stored_chain_above_every_entry_costs_at_most_4_hellos() {
+    let peers = list_peers(&build_fork(1000, 0), LIST_LENGTH);
+    for record in run_syncs(peers, 2, |setup| setup.stored = Some(build_stored_chain(&HONEST))) {
+        assert!(matches!(record.outcome.result, Err(UndecidedReason::BelowStoredWork { .. })));
+        let is_hello = |(_, request): &&(_, _)| matches!(request, DatagramRequest::Hello { .. });
+        assert_eq!(list_datagrams(&record).into_iter().filter(is_hello).count(), 4);
     }
 }

@@ -87,6 +87,7 @@ fn describe_attestation_exchange() -> Value {
         is_busy: true,
         is_ready: true,
         tip: [2; 20],
+        work: 70_000,
         is_attesting: false,
     };
     let peers = [1, 2].map(|byte| shorten_key(&create_key_pair(byte).public_key())).into();

@@ -166,6 +166,7 @@ impl Dispatcher {
     /// Returns a new plan, and opens its requests.
     pub(super) fn replace_plan(&mut self, state: &mut SyncState, build_plan: PlanBuilder) -> Plan {
         self.relays.record_answers(state);
+        rounds::cancel_failed_entry_rounds(state);
         let mut plan = build_plan(state);
         if prefetch::add_prefetched_update(state, &plan) {
             plan = build_plan(state);

@@ -22,7 +22,7 @@ pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
     let stored_tip = evidence.stored().map(|stored| shorten_hash(&stored.proof.tip().hash));
     let hint = state.list_entries().find_map(|endpoint| {
         let machine = state.table.get_machine(endpoint);
-        Some((endpoint, machine.greeting?.tip?)).filter(|_| machine.has_datagram_answer)
+        Some((endpoint, machine.greeting?.tip?.0)).filter(|_| machine.has_datagram_answer)
     });
     let Some((endpoint, tip)) = hint.filter(|(_, tip)| Some(*tip) != stored_tip) else { return };
     let part = Some((tip, build_update_part(evidence, evidence.get_stored_height().unwrap_or(0), u16::MAX)));

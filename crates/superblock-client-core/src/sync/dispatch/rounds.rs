@@ -35,7 +35,6 @@ const NODE_QUEUE_TIMEOUT: Duration = Duration::from_millis(250);
 const BLOCK_RELAY_DURATION: Duration = Duration::from_secs(1);
 
 pub(super) fn open_rounds(state: &mut SyncState, plan: &Plan) {
-    cancel_failed_entry_rounds(state);
     state.cancel_requests(|state, id, purpose| {
         let Purpose::Round { tip, extent } = purpose else { return false };
         // A proof that the plan no longer asks for, as before a screen, costs too many headers.
@@ -136,7 +135,7 @@ fn may_serve_tip(state: &SyncState, entry: Endpoint, tip: TipIndex) -> bool {
 }
 
 /// Ends the rounds that an entry cannot serve. Nothing could come of their timeouts.
-fn cancel_failed_entry_rounds(state: &mut SyncState) {
+pub(super) fn cancel_failed_entry_rounds(state: &mut SyncState) {
     let failed = state.list_requests().filter_map(|(id, entry, purpose)| match purpose {
         Purpose::Round { tip, .. }
             if entry.has_failed()
@@ -149,6 +148,7 @@ fn cancel_failed_entry_rounds(state: &mut SyncState) {
     });
     for (id, endpoint, tip) in failed.collect::<Vec<_>>() {
         state.cancel_requests(|_, other, _| other == id);
+        state.first_download.take_if(|first_id| *first_id == id);
         let (now, unserved_tips) =
             (state.now(), &mut state.machines.entry(endpoint).or_default().unserved_tips);
         if unserved_tips.iter().any(|(other, _)| *other == tip) {

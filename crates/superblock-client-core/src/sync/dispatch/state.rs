@@ -29,6 +29,9 @@ use crate::{
     websocket_search::WebSocketSearch,
 };
 
+/// With more entries below the stored chain than this, that chain may be ahead of the whole network.
+const STALE_ENTRY_LIMIT: usize = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
     Claim(ClaimKind),
@@ -189,7 +192,21 @@ impl SyncState {
             || self.table.list_websocket_entries().next().is_some()
     }
 
+    /// Rejects the idle entries whose tips are too light to adopt. The lighter side of a fork is idle while the other is busy, so
+    /// its phones would ask every peer directly, and bypass the admission.
+    fn reject_stale_entries(&mut self) {
+        let stored_work = self.evidence().stored().map_or(0, |stored| stored.shown_work);
+        let machines = self.table.machines().iter().filter(|(_, machine)| {
+            let tip = machine.greeting.and_then(|greeting| greeting.tip);
+            tip.is_some_and(|(_, work)| work < stored_work) && machine.has_datagram_answer && !machine.is_busy
+        });
+        if machines.clone().count() <= STALE_ENTRY_LIMIT {
+            machines.for_each(|(endpoint, _)| self.entries.reject_entry(*endpoint));
+        }
+    }
+
     pub(super) fn seek_entry(&mut self, scheduler: &mut Scheduler) -> Admission {
+        self.reject_stale_entries();
         let requester = &mut (&mut self.table, &mut self.verifier);
         self.websockets.seek_entry(&mut self.entries, requester, scheduler, self.options.deadline)
     }
