@@ -38,9 +38,14 @@ impl Cuts {
     }
 
     pub(crate) fn read_nodes(&self, view: &dyn ChainView) -> Result<Vec<Hash>, ReadError> {
-        let positions: Vec<_> = self.list_positions().collect();
+        let mut positions = Vec::with_capacity(16 * self.0.len());
+        self.list_positions().for_each(|position| positions.push(position));
         view.preload_nodes(&mut positions.iter().copied());
-        positions.into_iter().map(|position| view.read_history_node(position)).collect()
+        let mut nodes = Vec::with_capacity(positions.len());
+        for position in positions {
+            nodes.push(view.read_history_node(position)?);
+        }
+        Ok(nodes)
     }
 
     /// Rebuilds the tree from `nodes`. `visit_cut` receives the prefix at each cut, the whole tree

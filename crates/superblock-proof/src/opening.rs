@@ -170,6 +170,26 @@ impl Opening {
         })
     }
 
+    /// Returns `bytes` followed by the `postcard` encoding. It copies whole hashes, which `serde` would write byte by byte.
+    pub fn append_to(&self, bytes: Vec<u8>) -> Vec<u8> {
+        fn append_value(bytes: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+            postcard::to_extend(value, bytes).expect("postcard supports numbers")
+        }
+        let append_hashes = |bytes, hashes: &[Hash]| {
+            let mut bytes = append_value(bytes, &hashes.len());
+            hashes.iter().for_each(|hash| bytes.extend_from_slice(&hash.0));
+            bytes
+        };
+        let append_content = |mut bytes: Vec<u8>, content: &BlockContent| {
+            bytes.extend_from_slice(&content.payload_root.0);
+            append_hashes(bytes, &content.interlink)
+        };
+        let bytes = append_value(append_content(bytes, &self.tip), &self.blocks.len());
+        let append_block =
+            |bytes, block: &OpenedBlock| append_content(append_value(bytes, &block.header), &block.content);
+        append_hashes(self.blocks.iter().fold(bytes, append_block), &self.nodes)
+    }
+
     /// Checks that this is the answer to `request` for the tip with `tip_header` and `tip_hash`,
     /// which must not be genesis. The caller applies the pair check, with [`crate::KnownHeaders`].
     pub fn verify(

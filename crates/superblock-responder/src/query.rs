@@ -1,7 +1,7 @@
 //! The requests that a datagram can carry, and the bodies of their replies.
 
-use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Prover};
-use superblock_wire::{Request, datagram::MAXIMUM_BODY_LENGTH, encode};
+use superblock_proof::{MAXIMUM_OPENED_BLOCKS, MAXIMUM_PREFIX_SIZES, Opening, Prover};
+use superblock_wire::{Request, Response, datagram::MAXIMUM_BODY_LENGTH, encode};
 
 use crate::{RespondError, build_responses};
 
@@ -23,6 +23,17 @@ pub fn encode_query_body(prover: &Prover, request: &Request) -> Result<Option<Ve
         return Ok(None);
     }
     // None of these responses states the node's readiness.
-    let body = encode(&build_responses(prover, false, request)?);
+    let body = match &build_responses(prover, false, request)?[..] {
+        [Response::Opening(opening)] => encode_opening_body(opening),
+        responses => encode(&responses),
+    };
     Ok((body.len() <= MAXIMUM_BODY_LENGTH as usize).then_some(body))
+}
+
+fn encode_opening_body(opening: &Opening) -> Vec<u8> {
+    /// The length of the list, and the variant number of [`Response::Opening`].
+    const PREFIX: [u8; 2] = [1, 3];
+    let mut body = Vec::with_capacity(MAXIMUM_BODY_LENGTH as usize);
+    body.extend(PREFIX);
+    opening.append_to(body)
 }

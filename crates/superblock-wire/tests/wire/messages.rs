@@ -1,5 +1,6 @@
 use superblock_chain::Hash;
-use superblock_responder::{build_claim, build_details};
+use superblock_proof::OpeningRequest;
+use superblock_responder::{build_claim, build_details, build_responses, encode_query_body};
 use superblock_wire::{
     Request, decode, encode,
     message::{
@@ -52,4 +53,17 @@ fn requests_keep_their_documented_numbers() {
     let batch = Request::Batch { tip: None, requests: Vec::new() };
     let requests = [Request::Claim, Request::PeerList, Request::JoinPeerNetwork, batch, Request::Details];
     assert_eq!(requests.map(|request| encode(&request)[0]), [0, 7, 8, 9, 10]);
+}
+
+#[test]
+fn the_body_of_an_opening_is_the_encoding_of_its_responses() {
+    for count in [0, 1, 16] {
+        let request = Request::Opening(OpeningRequest {
+            prefix_sizes: (0..count).map(|index| 61 * index).collect(),
+            heights: (0..count).map(|index| 999 - 59 * index).collect(),
+            work_points: (0..count).map(|index| PROVER.tip().work / 17 * u128::from(index)).collect(),
+        });
+        let expected = encode(&build_responses(&PROVER, false, &request).unwrap());
+        assert_eq!(encode_query_body(&PROVER, &request), Ok(Some(expected)));
+    }
 }

@@ -2,9 +2,12 @@
 
 mod recent_history;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+use std::{
+    hint::black_box,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use arc_swap::ArcSwap;
@@ -99,17 +102,25 @@ impl ChainView for CachedView {
     }
 
     fn preload_nodes(&self, positions: &mut dyn Iterator<Item = NodePosition>) {
-        self.view.preload_nodes(&mut positions.filter(|position| !self.history.preload_node(*position)));
+        let mut nodes = Vec::with_capacity(positions.size_hint().0);
+        let is_missing = |position: &NodePosition| {
+            self.history.find_node(*position).map(|node| nodes.push(node)).is_none()
+        };
+        self.view.preload_nodes(&mut positions.filter(is_missing));
+        // A loop of nothing but independent loads lets the CPU keep many misses in flight.
+        black_box(nodes.into_iter().fold(0, |sum, Hash([first, .., last])| sum ^ first ^ last));
     }
 
     fn find_heights_by_work(&self, works: &[Work]) -> Result<Vec<u64>, ReadError> {
         self.caches.has_recent_audit.fetch_or(!works.is_empty(), Relaxed);
-        let heights = Vec::from_iter(works.iter().map(|work| self.history.find_height(*work).ok_or(*work)));
-        let other_works = Vec::from_iter(heights.iter().filter_map(|height| height.err()));
+        let heights = self.history.find_heights(works);
+        let other_works = Vec::from_iter(
+            works.iter().zip(&heights).filter(|(_, height)| height.is_none()).map(|(work, _)| *work),
+        );
         let mut other_heights = self.view.find_heights_by_work(&other_works)?.into_iter();
         // An opening reads the whole records of these blocks next.
         self.view.preload_nodes(&mut heights.iter().flatten().copied().map(NodePosition::from_height));
-        Ok(heights.into_iter().filter_map(|height| height.ok().or_else(|| other_heights.next())).collect())
+        Ok(heights.into_iter().filter_map(|height| height.or_else(|| other_heights.next())).collect())
     }
 
     fn read_payload_tree(&self, height: u64) -> Result<Arc<PayloadTree>, ReadError> {

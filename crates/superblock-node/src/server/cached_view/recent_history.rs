@@ -1,6 +1,6 @@
 //! The fields that an opening reads of the newest blocks, in contiguous memory.
 
-use std::{hint::black_box, ops::Range};
+use std::ops::Range;
 
 use superblock_chain::{
     ChainView, Hash, ReadError, Work,
@@ -54,14 +54,22 @@ impl RecentHistory {
         Some(position.get_inner_index().map_or(leaf, get_inner_node))
     }
 
-    /// Starts to load the node at `position` into the CPU's cache. Returns false if this lacks it.
-    pub(super) fn preload_node(&self, position: NodePosition) -> bool {
-        self.find_node(position).map(|Hash([first, .., last])| black_box(first ^ last)).is_some()
-    }
-
-    /// Returns [`ChainView::find_height_by_work`], if that block and its parent are among these.
-    pub(super) fn find_height(&self, work: Work) -> Option<u64> {
-        (*self.works.first()? < work && work <= *self.works.last()?)
-            .then(|| self.heights.start + self.works.partition_point(|other| *other < work) as u64)
+    /// Returns [`ChainView::find_height_by_work`] for each of `works` whose block and its parent are among these.
+    ///
+    /// All binary searches advance together, so that their cache misses overlap.
+    pub(super) fn find_heights(&self, works: &[Work]) -> Vec<Option<u64>> {
+        let (mut indexes, mut length) = (vec![0; works.len()], self.works.len());
+        while length > 1 {
+            let step = length / 2;
+            for (index, work) in indexes.iter_mut().zip(works) {
+                *index += step * usize::from(self.works[*index + step] < *work);
+            }
+            length -= step;
+        }
+        let find_height = |(index, work): (usize, &Work)| {
+            (self.works.get(index)? < work && work <= self.works.get(index + 1)?)
+                .then_some(self.heights.start + index as u64 + 1)
+        };
+        indexes.into_iter().zip(works).map(find_height).collect()
     }
 }
