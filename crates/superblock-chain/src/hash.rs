@@ -1,8 +1,7 @@
 //! Domain-separated SHA-256.
 
-use std::{fmt, ops::Range, str::FromStr};
+use std::ops::Range;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256, block_api::compress256};
 
 /// The length of a header's hash input, domain byte included.
@@ -124,51 +123,12 @@ pub(crate) fn search_nonces(
     None
 }
 
-impl fmt::Display for Hash {
-    /// Honours a precision: `{:.12}` prints the first 12 digits.
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(&hex::encode(self.0))
-    }
-}
-
-impl fmt::Debug for Hash {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
-}
-
 /// The text is not a hash.
 #[derive(Debug, Clone, PartialEq, thiserror::Error)]
 #[error("expected a hash of 64 hexadecimal digits: {0}")]
 pub struct ParseHashError(hex::FromHexError);
 
-impl FromStr for Hash {
-    type Err = ParseHashError;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        hex::FromHex::from_hex(text).map(Self).map_err(ParseHashError)
-    }
-}
-
-impl Serialize for Hash {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            serializer.collect_str(self)
-        } else {
-            self.0.serialize(serializer)
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Hash {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
-        } else {
-            Deserialize::deserialize(deserializer).map(Self)
-        }
-    }
-}
+crate::implement_hex_formats!(Hash, ParseHashError);
 
 #[cfg(test)]
 mod tests {

@@ -9,6 +9,7 @@ mod difficulty;
 mod error;
 mod hash;
 mod header;
+mod hex_formats;
 pub mod history;
 pub mod interlink;
 mod memory;

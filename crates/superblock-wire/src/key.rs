@@ -1,12 +1,12 @@
 //! A node's keys: X25519 is its identity, and Ed25519 signs its claims.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::{fmt, sync::Arc};
 
 use curve25519_dalek::MontgomeryPoint;
 use ed25519_dalek::{Signature, VerifyingKey};
 use hex::FromHex;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest, Sha256};
+use superblock_chain::implement_hex_formats;
 use zeroize::Zeroizing;
 
 use crate::{FileError, TextFile};
@@ -46,53 +46,8 @@ impl SigningKey {
 #[error("expected a key of 64 hexadecimal digits: {0}")]
 pub struct ParseKeyError(hex::FromHexError);
 
-macro_rules! implement_key_formats {
-    ($key:ident) => {
-        impl FromStr for $key {
-            type Err = ParseKeyError;
-
-            fn from_str(text: &str) -> Result<Self, Self::Err> {
-                FromHex::from_hex(text).map(Self).map_err(ParseKeyError)
-            }
-        }
-
-        impl fmt::Display for $key {
-            /// Honours a precision: `{:.8}` prints the first 8 digits.
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                formatter.pad(&hex::encode(self.0))
-            }
-        }
-
-        impl fmt::Debug for $key {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                fmt::Display::fmt(self, formatter)
-            }
-        }
-
-        impl Serialize for $key {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                if serializer.is_human_readable() {
-                    serializer.collect_str(self)
-                } else {
-                    self.0.serialize(serializer)
-                }
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $key {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                if deserializer.is_human_readable() {
-                    serde_with::As::<serde_with::DisplayFromStr>::deserialize(deserializer)
-                } else {
-                    Deserialize::deserialize(deserializer).map(Self)
-                }
-            }
-        }
-    };
-}
-
-implement_key_formats!(PublicKey);
-implement_key_formats!(SigningKey);
+implement_hex_formats!(PublicKey, ParseKeyError);
+implement_hex_formats!(SigningKey, ParseKeyError);
 
 /// Parses the text before the `@` of a peer: a public key, optionally followed by its signing key.
 pub fn parse_keys(text: &str) -> Result<(PublicKey, Option<SigningKey>), ParseKeyError> {

@@ -24,8 +24,6 @@ pub use crate::{
 pub const MAXIMUM_MESSAGE_BYTES: usize = 60_000;
 /// The size limit of an encoded [`Request`].
 pub const MAXIMUM_REQUEST_BYTES: usize = 2048;
-/// The size limit of an encoded [`Response::Claim`].
-pub const MAXIMUM_CLAIM_BYTES: usize = 160;
 /// The size limit of an encoded [`Response::SignedClaim`].
 pub const MAXIMUM_SIGNED_CLAIM_BYTES: usize = SignedClaim::MAXIMUM_SIZE + 2;
 /// The most headers in one response to [`Request::Proof`]. It bounds what a wrong response costs.

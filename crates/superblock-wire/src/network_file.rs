@@ -101,17 +101,8 @@ impl NetworkFile {
             );
             return Err(file.create_error(format_version.span(), cause));
         }
-        let Fields {
-            genesis_hash,
-            minimum_work,
-            reference_difficulty,
-            publisher,
-            minimum_list_version,
-            peers,
-            parameters,
-            roles,
-            ..
-        } = file.parse_toml()?;
+        let fields: Fields = file.parse_toml()?;
+        let Fields { genesis_hash, peers, parameters, roles, .. } = fields;
         let parameters_span = parameters.span();
         let consensus = Consensus::new(parameters.into_inner())
             .map_err(|cause| file.create_error(parameters_span, cause))?;
@@ -123,8 +114,7 @@ impl NetworkFile {
             );
             return Err(file.create_error(genesis_hash.span(), cause));
         }
-        let reference_difficulty = reference_difficulty.map(NonZeroU128::get);
-        let minimum_list_version = match minimum_list_version {
+        let minimum_list_version = match fields.minimum_list_version {
             Some(version) if *version.get_ref() > MAXIMUM_LIST_VERSION => {
                 let cause = format!("minimum_list_version exceeds the limit of {MAXIMUM_LIST_VERSION}");
                 return Err(file.create_error(version.span(), cause));
@@ -134,15 +124,14 @@ impl NetworkFile {
         if let Some(roles) = &roles {
             roles.get_ref().check(&peers).map_err(|cause| file.create_error(roles.span(), cause))?;
         }
-        let roles = roles.map(Spanned::into_inner).unwrap_or_default();
         Ok(Self {
             consensus,
-            minimum_work,
-            reference_difficulty,
-            publisher,
+            minimum_work: fields.minimum_work,
+            reference_difficulty: fields.reference_difficulty.map(NonZeroU128::get),
+            publisher: fields.publisher,
             minimum_list_version,
             peers,
-            roles,
+            roles: roles.map(Spanned::into_inner).unwrap_or_default(),
         })
     }
 
