@@ -53,8 +53,15 @@ pub fn check_sync(bytes: &[u8]) {
     });
     let (options, unix_time) =
         (SyncOptions { transport, ..SyncOptions::default() }, HONEST.proof().tip().header.timestamp);
-    let mut machine =
-        SyncMachine::new(CONSENSUS.clone(), options, Vec::from_iter(candidates), stored, unix_time, [0; 32]);
+    let mut machine = SyncMachine::new(
+        CONSENSUS.clone(),
+        options,
+        Vec::from_iter(candidates).into(),
+        stored,
+        unix_time,
+        [0; 32],
+        Default::default(),
+    );
     let (mut now, mut deliveries, mut delayed_deliveries) =
         (Duration::ZERO, VecDeque::new(), VecDeque::new());
     let mut responders = BTreeMap::new();

@@ -3,7 +3,6 @@
 //!
 //! Wallets use `superblock-client`. This crate's API can change in any release.
 
-pub mod call;
 mod candidates;
 mod entries;
 mod entry_order;

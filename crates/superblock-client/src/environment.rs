@@ -9,7 +9,6 @@ use std::{
 
 use futures_util::future::BoxFuture;
 use superblock_client_core::sync::Transport;
-pub(crate) use superblock_client_core::wallet::{create_generator, draw_seed};
 use superblock_net::dial::{Resolver, get_absolute_resolver};
 pub use superblock_net::websocket::Stream;
 use superblock_wire::PeerAddress;

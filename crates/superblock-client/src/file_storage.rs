@@ -14,10 +14,10 @@ use std::{
 
 use futures_lite::future::{Boxed, block_on};
 use rand::Rng;
-use superblock_client_core::wallet::{DeadlineCheck, Storage};
+use superblock_client_core::wallet::{DeadlineCheck, Storage, create_generator};
 use superblock_net::{copy_file_access, flush_directory, follow_links};
 
-use crate::{ClientError, ProcessLocal, blocking_write::run_write, environment::create_generator};
+use crate::{ClientError, ProcessLocal, blocking_write::run_write};
 
 const WRITER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A longer file is read only this far, and so fails its checksum.

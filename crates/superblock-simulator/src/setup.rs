@@ -156,7 +156,7 @@ impl SyncSetup {
             websocket_entries: others.collect(),
             ..CandidateList::default()
         };
-        create(self.consensus.clone(), options, list, stored, unix_time, random.random())
+        create(self.consensus.clone(), options, list, stored, unix_time, random.random(), Default::default())
     }
 
     pub(super) fn list_candidates(&self) -> Vec<Candidate> {

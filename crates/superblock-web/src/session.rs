@@ -214,7 +214,7 @@ impl Session for WebSession {
         stored: Option<StoredChain>,
     ) -> SyncMachine {
         let (consensus, budget) = (self.consensus.clone(), self.budget.clone_at(get_time()));
-        SyncMachine::new_with_budget(consensus, options, list, stored, get_unix_time(), draw_seed(), budget)
+        SyncMachine::new(consensus, options, list, stored, get_unix_time(), draw_seed(), budget)
     }
 
     /// A throttled or frozen tab runs its timers late. The machine counts none of that time against a node.

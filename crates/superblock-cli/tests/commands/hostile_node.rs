@@ -56,7 +56,7 @@ fn sync_against_each(adversaries: &[AdversaryOptions]) -> (BlockReference, Vec<S
             };
             let sync = async move {
                 let mut session = Session::new(&consensus, &candidates, Environment::default());
-                (index, session.run_sync(options, None, |_| {}).await)
+                (index, session.run_sync(options, None).await)
             };
             tasks.spawn_on(sync, runtime.handle());
         }

@@ -86,7 +86,6 @@ impl Allowance {
 #[derive(Debug, Default)]
 struct Usage {
     used_traffic: [Traffic; Allowance::COUNT],
-    is_exhausted: [bool; Allowance::COUNT],
     item_count: usize,
     has_new_list: bool,
 }
@@ -130,16 +129,10 @@ impl TrafficBudget {
         };
         let is_within_limit =
             total.packet_count <= limit.packet_count && total.connect_count <= limit.connect_count;
-        match is_within_limit {
-            true => usage.used_traffic[allowance as usize] = total,
-            false => usage.is_exhausted[allowance as usize] = true,
+        if is_within_limit {
+            usage.used_traffic[allowance as usize] = total;
         }
         is_within_limit
-    }
-
-    /// Returns whether `allowance` has denied a transmission.
-    pub fn is_exhausted(&self, allowance: Allowance) -> bool {
-        self.lock_usage().is_exhausted[allowance as usize]
     }
 
     /// Records that the call has fetched a newer peer list. Only the first one adds to the budget.

@@ -1,4 +1,4 @@
-//! What a client keeps between calls. [`StateTracker`] converts it from and to the bytes that a driver stores.
+//! What a client keeps between calls. `StateTracker` converts it from and to the bytes that a driver stores.
 
 mod fields;
 mod format;
@@ -12,20 +12,20 @@ mod sends;
 mod stored_send;
 mod tracker;
 
-pub use fields::FormatError;
-pub use format::FORMAT_VERSION;
-pub use known_sends::KnownStableSends;
-pub use ledger::{LedgerChanges, SendLedger};
-pub(crate) use list_rules::ListRequirement;
-pub use list_rules::ListRules;
-pub use notices::{Reorg, TipNotice};
+pub(crate) use fields::FormatError;
+pub(crate) use format::FORMAT_VERSION;
+pub(crate) use known_sends::KnownStableSends;
+pub(crate) use ledger::{LedgerChanges, SendLedger};
+pub(crate) use list_rules::{ListRequirement, ListRules};
+pub use notices::Reorg;
+pub(crate) use notices::TipNotice;
 pub use payment::{BlockId, SendStatus, SentPayment};
-pub use sends::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT, Sends};
+pub(crate) use sends::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT, Sends};
 use serde::{Deserialize, Serialize};
-pub use stored_send::StoredSend;
+pub(crate) use stored_send::StoredSend;
 use superblock_chain::Hash;
 use superblock_wire::{NetworkFile, SignedPeerList, SigningKey};
-pub use tracker::{Snapshot, StateTracker};
+pub(crate) use tracker::StateTracker;
 
 use crate::{
     peers::PeerMemory,
@@ -34,7 +34,7 @@ use crate::{
 
 /// What a sync starts from.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct State {
+pub(crate) struct State {
     /// The last verified chain.
     pub chain: Option<StoredChain>,
     /// The faults and learned keys of peers.
@@ -49,7 +49,7 @@ pub struct State {
 
 /// A signed list as it was received. Each use verifies it, because the network file's publisher can change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedList {
+pub(crate) struct SignedList {
     /// The version that `bytes` state.
     pub version: u64,
     /// The list with its signatures.
@@ -75,7 +75,7 @@ impl SignedList {
 
 /// The publisher of a network file, with the network for which it signs.
 #[derive(Clone, Copy, Debug)]
-pub struct ListPublisher {
+pub(crate) struct ListPublisher {
     genesis_hash: Hash,
     key: SigningKey,
 }

@@ -91,40 +91,19 @@ pub struct SyncMachine {
 }
 
 impl SyncMachine {
-    /// Starts a sync with `candidates`, the whole list.
+    /// Starts a sync with `candidates`, the whole list, that shares the `budget` of its call.
     ///
     /// `seed` determines the nonces and the audit's samples, so no peer may be able to predict it.
     pub fn new(
         consensus: Consensus,
         options: SyncOptions,
-        candidates: impl Into<CandidateList>,
-        stored: Option<StoredChain>,
-        unix_time: u64,
-        seed: [u8; 32],
-    ) -> Self {
-        Self::new_with_budget(
-            consensus,
-            options,
-            candidates,
-            stored,
-            unix_time,
-            seed,
-            TrafficBudget::default(),
-        )
-    }
-
-    /// Like [`Self::new`], for a sync that shares the `budget` of its call.
-    pub fn new_with_budget(
-        consensus: Consensus,
-        options: SyncOptions,
-        candidates: impl Into<CandidateList>,
+        candidates: CandidateList,
         stored: Option<StoredChain>,
         unix_time: u64,
         seed: [u8; 32],
         budget: TrafficBudget,
     ) -> Self {
-        let mut machine =
-            Self::create_idle(consensus, options, &candidates.into(), stored, unix_time, seed, budget);
+        let mut machine = Self::create_idle(consensus, options, &candidates, stored, unix_time, seed, budget);
         machine.advance(true);
         machine
     }
@@ -135,20 +114,13 @@ impl SyncMachine {
     pub fn new_with_random_policy(
         consensus: Consensus,
         options: SyncOptions,
-        candidates: impl Into<CandidateList>,
+        candidates: CandidateList,
         stored: Option<StoredChain>,
         unix_time: u64,
         seed: [u8; 32],
+        budget: TrafficBudget,
     ) -> Self {
-        let mut machine = Self::create_idle(
-            consensus,
-            options,
-            &candidates.into(),
-            stored,
-            unix_time,
-            seed,
-            Default::default(),
-        );
+        let mut machine = Self::create_idle(consensus, options, &candidates, stored, unix_time, seed, budget);
         machine.random_policy = Some(dispatch::RandomPolicy::new(&mut machine.state));
         machine.advance(true);
         machine

@@ -8,11 +8,11 @@ use superblock_wire::{Challenge, EntryAddress};
 use super::{
     BlockCheck, BlocksReport, ClientError, Flag, PaymentReport, PaymentsReport, Platform, SyncReport, Wallet,
     attempt::{AttemptResult, Call},
+    evidence::CallEvidence,
     sync_run::CallContext,
 };
 use crate::{
     TrafficBudget,
-    call::CallEvidence,
     query::{SearchRequest, SearchResults, SearchScope},
     state::BlockId,
     sync::UndecidedReason,

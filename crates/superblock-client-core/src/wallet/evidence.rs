@@ -13,20 +13,20 @@ use crate::{
 
 /// What a call has learned from its peers.
 #[derive(Default)]
-pub struct CallEvidence {
+pub(super) struct CallEvidence {
     /// The latest sync. After its outcome, it still takes claims.
-    pub sync: Option<Box<SyncMachine>>,
+    pub(super) sync: Option<Box<SyncMachine>>,
     /// The version of its list, and its addresses.
     list_version: Option<u64>,
     addresses: Vec<PeerAddress>,
     /// The polled peer and its claim, until the first sync takes them over.
     polled_claim: Option<(PublicKey, Option<StandingClaim>)>,
     /// The number of drawn peers that are in addition to the uniform draw: the polled one, and the peers from an earlier list.
-    pub additional_peer_count: usize,
+    pub(super) additional_peer_count: usize,
 }
 
 /// What a new sync takes over.
-pub struct Inheritance {
+pub(super) struct Inheritance {
     /// Its first candidates.
     drawn_keys: Vec<PublicKey>,
     claims: Vec<StandingClaim>,
@@ -34,7 +34,7 @@ pub struct Inheritance {
 
 impl Inheritance {
     /// Passes the claims and the drawn peers on to `machine`, a new sync with `list`.
-    pub fn apply_to(self, machine: &mut SyncMachine, list: &PeerList) {
+    pub(super) fn apply_to(self, machine: &mut SyncMachine, list: &PeerList) {
         for (peer, key) in self.drawn_keys.iter().enumerate() {
             if !list.peers.iter().any(|listed| listed.key == *key) {
                 machine.mark_delisted(peer);
@@ -46,7 +46,7 @@ impl Inheritance {
 
 impl CallEvidence {
     /// The peer of `announcement` is asked in addition to the uniform draw, and its claim stands.
-    pub fn new(announcement: Option<&Announcement>) -> Self {
+    pub(super) fn new(announcement: Option<&Announcement>) -> Self {
         let mut evidence = Self::default();
         if let Some(Announcement { peer, claim, is_from_entry: false, .. }) = announcement {
             (evidence.addresses, evidence.polled_claim) =
@@ -56,26 +56,30 @@ impl CallEvidence {
     }
 
     /// Returns whether the latest sync has ended before its draw, because a newer list exists.
-    pub fn lacks_draw(&self) -> bool {
+    pub(super) fn lacks_draw(&self) -> bool {
         self.sync.as_ref().is_some_and(|sync| !sync.list_newer_sources().is_empty())
     }
 
     /// Returns whether the claims since the sync that has `verified` a tip no longer permit its adoption.
-    pub fn rules_out(&self, verified: Option<&VerifiedChain>) -> bool {
+    pub(super) fn rules_out(&self, verified: Option<&VerifiedChain>) -> bool {
         verified
             .zip(self.sync.as_ref())
             .is_some_and(|(verified, sync)| !sync.permits_adoption(verified.tip().hash))
     }
 
     /// Returns the monitors' challenges that the latest sync has got.
-    pub fn list_challenges(&self) -> Vec<Challenge> {
+    pub(super) fn list_challenges(&self) -> Vec<Challenge> {
         self.sync.as_ref().map_or_else(Vec::new, |sync| sync.evidence().list_challenges())
     }
 
     /// Ends the latest sync. Returns the addresses for the next one in draw order, and what that takes over.
     ///
     /// With the same `list`, the draw continues. A new one is drawn afresh, after the claimants, listed or not.
-    pub fn draw_peers(&mut self, list: &PeerList, generator: &mut StdRng) -> (Vec<PeerAddress>, Inheritance) {
+    pub(super) fn draw_peers(
+        &mut self,
+        list: &PeerList,
+        generator: &mut StdRng,
+    ) -> (Vec<PeerAddress>, Inheritance) {
         let previous = self.sync.take();
         let evidence = previous.as_ref().map(|sync| sync.evidence());
         let mut claims = evidence.map_or_else(Vec::new, |evidence| evidence.list_standing_claims());

@@ -7,7 +7,7 @@
 //! | `store`, `state_cache`, `context` | the [`Wallet`], and what it keeps between calls |
 //! | `writes`, `notices` | changes of the state file |
 //! | `queries`, `peer_list`, `stored_sends` | the core's queries, on sockets |
-//! | `progress`, `sync_run` | one sync, on sockets |
+//! | `evidence`, `progress`, `sync_run` | one sync, on sockets |
 //! | `attempt`, `call` | a sync with its queries, and their restarts |
 //! | `send`, `watchlist`, `follow` | the other calls |
 
@@ -15,6 +15,7 @@ mod attempt;
 mod call;
 mod context;
 mod error;
+mod evidence;
 mod follow;
 mod notices;
 mod peer_list;

@@ -10,12 +10,12 @@ use superblock_wire::{
 
 use super::{
     Flag, Platform, Progress, Session, Wallet, create_generator,
+    evidence::CallEvidence,
     progress::{ListFallback, ProgressMachine},
     queries::Queries,
 };
 use crate::{
     Allowance, Traffic, TrafficBudget,
-    call::CallEvidence,
     query::{ListTrigger, QUERY_TIMEOUT},
     state::State,
     sync::{Candidate, Endpoint, SyncOptions, SyncOutcome, Transport, UndecidedReason},

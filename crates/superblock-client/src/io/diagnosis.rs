@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, io::ErrorKind, time::Duration};
 
-use superblock_client_core::sync::{CLOCK_POLL_INTERVAL, ConnectionFailure};
+use superblock_client_core::{
+    sync::{CLOCK_POLL_INTERVAL, ConnectionFailure},
+    wallet,
+};
 use superblock_net::transport::{ByteCounter, TransportError};
 use tokio::{sync::watch, time::sleep};
 
@@ -82,14 +85,6 @@ pub struct NetworkMonitor {
 }
 
 impl NetworkMonitor {
-    pub(crate) fn record_answer(&self) {
-        self.log.send_if_modified(|log| !std::mem::replace(&mut log.has_answer, true));
-    }
-
-    pub(crate) fn has_answer(&self) -> bool {
-        self.log.borrow().has_answer
-    }
-
     /// Returns whether waiting cannot help until the user signs in.
     pub(super) fn is_portal_confirmed(&self) -> bool {
         let log = self.log.borrow();
@@ -97,9 +92,18 @@ impl NetworkMonitor {
             && log.contacts.len() >= PORTAL_PEER_COUNT.min(self.peer_count)
             && log.count_peers(Contact::ForeignReply) >= PORTAL_PEER_COUNT.min(self.peer_count / 2 + 1)
     }
+}
 
-    /// For a session that has ended after `duration`. Returns `None` if the peers are the likelier cause.
-    pub(crate) fn diagnose_network(&self, duration: Duration) -> Option<NetworkFailure> {
+impl wallet::NetworkMonitor for NetworkMonitor {
+    fn record_answer(&self) {
+        self.log.send_if_modified(|log| !std::mem::replace(&mut log.has_answer, true));
+    }
+
+    fn has_answer(&self) -> bool {
+        self.log.borrow().has_answer
+    }
+
+    fn diagnose_network(&self, duration: Duration) -> Option<NetworkFailure> {
         let log = self.log.borrow();
         let has_connected = log.has_answer || self.stream_counter.count_bytes() > 0;
         let has_failure = log.count_peers(Contact::Pending) < log.contacts.len();
@@ -114,8 +118,8 @@ impl NetworkMonitor {
         }
     }
 
-    /// For a session that has run for `duration`. A proxy that has not refused may still be building a circuit.
-    pub(crate) fn diagnose_early(&self, duration: Duration) -> Option<NetworkFailure> {
+    /// A proxy that has not refused may still be building a circuit.
+    fn diagnose_early(&self, duration: Duration) -> Option<NetworkFailure> {
         let is_due = duration >= EARLY_DIAGNOSIS_DELAY && (!self.has_proxy || self.log.borrow().has_refusal);
         self.diagnose_network(duration).filter(|failure| match failure {
             // Hostile peers can reply sooner than honest ones.
@@ -126,8 +130,7 @@ impl NetworkMonitor {
         })
     }
 
-    /// Returns once [`Self::diagnose_early`] names a cause.
-    pub(crate) async fn wait_for_failure(&self) {
+    async fn wait_for_failure(&self) {
         let mut duration = Duration::ZERO;
         while self.diagnose_early(duration).is_none() {
             sleep(CLOCK_POLL_INTERVAL).await;

@@ -4,6 +4,7 @@ use std::{io, net::SocketAddr};
 
 use futures_util::future::BoxFuture;
 use rand::Rng;
+use superblock_client_core::wallet::create_generator;
 use superblock_net::{
     dial::{connect_first, get_error_kind, resolve_host},
     websocket::connect_websocket,
@@ -12,7 +13,7 @@ use superblock_wire::{EntryAddress, PeerAddress};
 use tokio::net::{TcpSocket, TcpStream};
 
 use super::socks::open_tunnel;
-use crate::{Environment, Stream, environment::create_generator};
+use crate::{Environment, Stream};
 
 /// Bounds the bytes that a peer can put on the link before the client reads them. A whole proof fits.
 const RECEIVE_BUFFER_BYTES: u32 = 24 * 1024;

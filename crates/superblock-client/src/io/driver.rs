@@ -9,8 +9,9 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use superblock_client_core::sync::{
-    ConnectionId, Input, SUSPENSION_THRESHOLD, StateMachine, StoredChain, SyncOptions, SyncOutcome,
+use superblock_client_core::{
+    sync::{ConnectionId, Input, SUSPENSION_THRESHOLD, StateMachine},
+    wallet::Flag,
 };
 use tokio::task::{coop::unconstrained, yield_now};
 
@@ -20,26 +21,14 @@ use super::session::{Event, Session};
 const DATAGRAM_LIMIT: usize = 4096;
 
 impl Session {
-    /// Runs one sync of all candidates.
-    pub async fn run_sync(
-        &mut self,
-        options: SyncOptions,
-        stored: Option<StoredChain>,
-        on_input: impl FnMut(&Input<'_>),
-    ) -> SyncOutcome {
-        self.run_machine(self.create_sync(options, self.build_candidate_list(), stored), on_input).await
-    }
-
-    /// Runs `machine` until it has an outcome, and then closes its connections. `on_input` sees each
-    /// input before the machine does.
-    pub async fn run_machine<M: StateMachine>(
+    /// Runs `machine` until it has an outcome, and then closes its connections.
+    pub(super) async fn drive_machine<M: StateMachine>(
         &mut self,
         mut machine: M,
-        mut on_input: impl FnMut(&Input<'_>),
+        interruption: &Flag,
     ) -> M::Outcome {
         let (start, mut now) = (self.environment.clock.get_elapsed_time(), Duration::ZERO);
         self.reported_byte_count = self.stream_counter.received_byte_count();
-        let interruption = self.interruption.clone();
         let mut interruption = pin!(interruption.wait_until_set().fuse());
         loop {
             while let Some(action) = machine.poll_action() {
@@ -71,7 +60,6 @@ impl Session {
                 }
                 Event::Other(input) => input,
             };
-            on_input(&input);
             let wake_time = now.saturating_add(timeout);
             now = self.environment.clock.get_elapsed_time().saturating_sub(start);
             self.has_been_suspended |= now.saturating_sub(wake_time) > SUSPENSION_THRESHOLD;
@@ -173,7 +161,7 @@ impl Session {
     }
 
     /// Passes the queued datagrams to `on_datagram`.
-    pub(crate) async fn drain_datagrams(&mut self, mut on_datagram: impl FnMut(&[u8])) {
+    pub(super) async fn drain_datagrams(&mut self, mut on_datagram: impl FnMut(&[u8])) {
         for event in self.events.drain(..) {
             if let Event::Datagram(datagram) = event {
                 on_datagram(&datagram);

@@ -7,6 +7,7 @@
 //!
 //! | module | job |
 //! |---|---|
+//! | `wallet_session` | what the core's wallet calls |
 //! | `driver`, `portal_probe` | reads the sockets for a machine; looks for a captive portal |
 //! | `session` | owns the sockets, and performs the actions |
 //! | `diagnosis`, `proxy_probe` | why no peer has answered; whether the proxy hangs |
@@ -24,8 +25,8 @@ mod session;
 mod socks;
 #[cfg(test)]
 mod tests;
+mod wallet_session;
 
-pub(crate) use diagnosis::NetworkMonitor;
 pub use dial::dial_tcp;
 pub use failures::is_unreachable;
 pub use session::Session;

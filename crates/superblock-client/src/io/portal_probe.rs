@@ -2,7 +2,7 @@
 
 use std::{convert::Infallible, future::pending, time::Duration};
 
-use superblock_client_core::{Allowance, Traffic, sync::Endpoint};
+use superblock_client_core::{Allowance, Traffic, sync::Endpoint, wallet::Session as _};
 use superblock_net::transport;
 use superblock_wire::{Request, encode};
 use tokio::time::timeout;

@@ -9,26 +9,22 @@ use std::{
 
 use superblock_chain::Consensus;
 use superblock_client_core::{
-    Tickets, TrafficBudget,
-    sync::{
-        Action, Candidate, CandidateList, ConnectionFailure, ConnectionId, Endpoint, Input, StoredChain,
-        SyncMachine, SyncOptions,
-    },
-    wallet::Flag,
+    TrafficBudget,
+    sync::{Action, ConnectionFailure, ConnectionId, Endpoint, Input},
 };
 use superblock_net::transport::{ByteCounter, ClientConnection, TransportError};
 use superblock_wire::{Host, PeerAddress, Roles};
 use tokio::sync::watch;
 
 use super::{
-    diagnosis::{Contact, ContactLog, NetworkMonitor},
+    diagnosis::{Contact, ContactLog},
     dial,
     directory::{Directory, Dispatch, LookupResult},
     failures::{AcceptedTargets, classify_error, classify_host, is_unreachable},
     proxy_probe::ProxyMonitor,
     routes::{DEFAULT_ROUTE_ADDRESSES, Route, RouteMonitor},
 };
-use crate::{Environment, Stream, datagram_socket::DatagramSocket, environment::draw_seed};
+use crate::{Environment, Stream, datagram_socket::DatagramSocket};
 
 /// The sockets that the current pass has not emptied yet.
 #[derive(Default)]
@@ -59,7 +55,7 @@ pub struct Session {
     pub(super) environment: Environment,
     pub(super) directory: Directory,
     /// The indexes in `directory` of the monitors, the entries and the WebSocket entries.
-    role_indexes: [std::ops::Range<usize>; 3],
+    pub(super) role_indexes: [std::ops::Range<usize>; 3],
     /// Created by the first datagram.
     pub(super) datagram_socket: Option<Box<dyn DatagramSocket>>,
     pub(super) connections: Vec<(ConnectionId, ClientConnection<Box<dyn Stream>>)>,
@@ -79,11 +75,9 @@ pub struct Session {
     /// Drawn by the first connect.
     proxy_password: Option<u128>,
     /// A call with several sessions gives all of them its own.
-    pub(crate) budget: TrafficBudget,
-    /// Once it is set, each machine gets an [`Input::Interruption`].
-    pub(crate) interruption: Flag,
+    pub(super) budget: TrafficBudget,
     /// Whether the process was suspended during a machine. Its outcome does not tell that from an interruption.
-    pub(crate) has_been_suspended: bool,
+    pub(super) has_been_suspended: bool,
 }
 
 impl Session {
@@ -113,14 +107,13 @@ impl Session {
             contact_log: watch::Sender::default(),
             proxy_password: None,
             budget: TrafficBudget::default(),
-            interruption: Flag::default(),
             has_been_suspended: false,
         }
     }
 
-    /// Lets a new session use the `tickets` of earlier ones with the same clock, and add its own.
-    pub fn with_tickets(self, tickets: Tickets) -> Self {
-        Self { budget: TrafficBudget::new(tickets), ..self }
+    /// Lets a new session share the `budget` and the tickets of its call.
+    pub fn with_budget(self, budget: TrafficBudget) -> Self {
+        Self { budget, ..self }
     }
 
     /// Adds the monitors and entries of the list to a new session.
@@ -133,85 +126,12 @@ impl Session {
         self
     }
 
-    /// Returns [`Self::list_candidates`] by role.
-    pub fn build_candidate_list(&self) -> CandidateList {
-        let mut peers = self.list_candidates();
-        let [monitors, entries, websocket_entries] =
-            self.role_indexes.clone().map(|indexes| peers[indexes].to_vec());
-        peers.truncate(if self.role_indexes[2].end > 0 { self.role_indexes[0].start } else { usize::MAX });
-        CandidateList { peers, monitors, entries, websocket_entries, ..CandidateList::default() }
-    }
-
-    /// Returns one candidate per key, in the order of their indexes. None is remembered.
-    pub fn list_candidates(&self) -> Vec<Candidate> {
-        self.directory.list_candidates()
-    }
-
-    /// Returns the address under which `endpoint` was listed.
-    pub fn get_address(&self, endpoint: Endpoint) -> &PeerAddress {
-        self.directory.get_listed_address(endpoint)
-    }
-
-    /// Returns the listed addresses that had not resolved when the last state machine ended.
-    pub(crate) fn list_unresolved_addresses(&self) -> Vec<PeerAddress> {
-        self.directory.list_unresolved_addresses()
-    }
-
-    pub(crate) fn add_address(&mut self, address: &PeerAddress) -> Endpoint {
-        self.directory.add_address(address)
-    }
-
-    /// Returns the bytes sent and received so far, handshakes included.
-    pub fn count_bytes(&self) -> u64 {
-        self.stream_counter.count_bytes() + self.datagram_byte_count
-    }
-
-    /// Returns whether a datagram was sent.
-    pub(crate) fn has_sent_datagram(&self) -> bool {
-        self.datagram_byte_count > 0
-    }
-
-    /// Returns a sync of `candidates`, with a seed from the operating system and a transport that the
-    /// environment can carry.
-    pub fn create_sync(
-        &self,
-        mut options: SyncOptions,
-        candidates: impl Into<CandidateList>,
-        stored: Option<StoredChain>,
-    ) -> SyncMachine {
-        options.transport = self.environment.select_transport(options.transport);
-        let unix_time = self.environment.clock.get_unix_time();
-        let candidates = candidates.into();
-        let candidate_count = candidates.peers.len();
-        let mut machine = SyncMachine::new_with_budget(
-            self.consensus.clone(),
-            options,
-            candidates,
-            stored,
-            unix_time,
-            draw_seed(),
-            self.budget.clone_at(self.environment.clock.get_elapsed_time()),
-        );
-        let peers = self.directory.list_unresolved_peers().filter(|peer| *peer < candidate_count);
-        peers.for_each(|peer| machine.mark_unresolved(peer));
-        machine
-    }
-
-    pub(crate) fn has_proxy(&self) -> bool {
+    pub(super) fn has_proxy(&self) -> bool {
         self.environment.socks5_proxy.is_some()
     }
 
-    pub(crate) fn create_monitor(&self) -> NetworkMonitor {
-        NetworkMonitor {
-            log: self.contact_log.clone(),
-            stream_counter: self.stream_counter.clone(),
-            peer_count: self.list_candidates().len(),
-            has_proxy: self.has_proxy(),
-        }
-    }
-
     /// An action whose endpoint is being resolved is performed after that.
-    pub(crate) fn perform_action(&mut self, action: Action) {
+    pub(super) fn perform_action(&mut self, action: Action) {
         let action = match self.directory.dispatch_action(action, &self.routes.has_route) {
             Dispatch::Ready(action) => action,
             Dispatch::Deferred => return,

@@ -13,7 +13,10 @@ use std::{
 };
 
 use superblock_chain::{Consensus, Parameters};
-use superblock_client_core::sync::{Action, ConnectionFailure, ConnectionId, Endpoint, Input};
+use superblock_client_core::{
+    sync::{Action, ConnectionFailure, ConnectionId, Endpoint, Input},
+    wallet::Session as _,
+};
 use superblock_wire::{Host, PeerAddress, PublicKey};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, duplex},

@@ -9,8 +9,9 @@ use superblock_checker::recording::{
 };
 use superblock_client::{DatagramSocket, Environment, PeerOutcome, io::Session};
 use superblock_client_core::{
-    Tickets,
+    Tickets, TrafficBudget,
     sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport, WebSocketUse},
+    wallet::{Flag, Session as _},
 };
 use superblock_testkit::link::{Link, LinkProfile};
 use superblock_wire::{NetworkFile, PeerAddress, Roles};
@@ -193,11 +194,12 @@ impl GroupContext {
         let environment = observe_environment(phone.environment.clone(), &traffic);
         let mut session = Session::new(&network.consensus, &addresses, environment)
             .with_roles(&self.get_roles())
-            .with_tickets(phone.tickets.clone());
+            .with_budget(TrafficBudget::new(phone.tickets.clone()));
         drop(addresses);
         let stored_proof = stored.as_ref().map(|stored| stored.proof.clone());
         let machine = session.create_sync(phone.options.clone(), session.build_candidate_list(), stored);
-        let outcome = session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), |_| {}).await;
+        let outcome =
+            session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), &Flag::default()).await;
         record.end_us = get_unix_micros();
         record.contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(record.end_us);
         record.attestations = std::mem::take(&mut *traffic.attestations.lock());

@@ -9,7 +9,10 @@ use std::{
 use rand::{Rng, seq::SliceRandom};
 use superblock_chain::Work;
 use superblock_client::{Environment, PeerOutcome, UndecidedReason, io::Session};
-use superblock_client_core::sync::{StoredChain, SyncOptions};
+use superblock_client_core::{
+    sync::{StoredChain, SyncOptions},
+    wallet::Session as _,
+};
 use superblock_proof::{Proof, Prover};
 use superblock_testkit::{
     adversary::Responsiveness,
@@ -130,7 +133,7 @@ impl Trial {
         let mut session =
             Session::new(consensus, &self.candidates, self.create_environment()).with_roles(&self.roles);
         let start = Instant::now();
-        let outcome = session.run_sync(options, self.stored.clone(), |_| {}).await;
+        let outcome = session.run_sync(options, self.stored.clone()).await;
         let elapsed = start.elapsed();
         let has_blamed_honest_peer = outcome.peers.iter().take(peer_count).any(|report| {
             !self.hostile.peers.contains(&self.candidates[report.peer])

@@ -25,7 +25,6 @@ fn a_transmission_beyond_either_limit_is_not_sent() {
             assert_eq!(driver.drain_actions().is_empty(), is_denied);
             assert_eq!(driver.get_entry(id).is_sent(), !is_denied);
             assert_eq!(driver.table.is_over_budget(), is_denied);
-            assert_eq!(driver.table.budget.is_exhausted(Allowance::Sync), is_denied);
         }
     }
 }

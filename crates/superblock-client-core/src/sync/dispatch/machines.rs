@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
     time::Duration,
 };
 
@@ -53,17 +54,7 @@ pub(in crate::sync) struct OpenRound {
 
 impl SyncState {
     pub(in crate::sync) fn get_machine(&self, endpoint: Endpoint) -> &MachineStatus {
-        static UNUSED: MachineStatus = MachineStatus {
-            is_overdue: false,
-            is_slow: false,
-            longest_delay: Duration::ZERO,
-            claim_request: None,
-            known_tip_refresh_count: 0,
-            answered_rounds: Vec::new(),
-            answered_at: Duration::ZERO,
-            unserved_tips: Vec::new(),
-            last_error: None,
-        };
+        static UNUSED: LazyLock<MachineStatus> = LazyLock::new(MachineStatus::default);
         self.machines.get(&endpoint).unwrap_or(&UNUSED)
     }
 
