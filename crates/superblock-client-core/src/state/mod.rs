@@ -9,6 +9,7 @@ mod migration;
 mod notices;
 mod payment;
 mod sends;
+mod signed_list;
 mod stored_send;
 mod tracker;
 
@@ -21,10 +22,8 @@ pub use notices::Reorg;
 pub(crate) use notices::TipNotice;
 pub use payment::{BlockId, SendStatus, SentPayment};
 pub(crate) use sends::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT, Sends};
-use serde::{Deserialize, Serialize};
+pub(crate) use signed_list::{ListPublisher, SignedList};
 pub(crate) use stored_send::StoredSend;
-use superblock_chain::Hash;
-use superblock_wire::{NetworkFile, SignedPeerList, SigningKey};
 pub(crate) use tracker::StateTracker;
 
 use crate::{
@@ -45,46 +44,6 @@ pub(crate) struct State {
     pub is_udp_blocked: bool,
     /// Whether the last answered call has reached only WebSocket entries.
     pub prefers_websocket: bool,
-}
-
-/// A signed list as it was received. Each use verifies it, because the network file's publisher can change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SignedList {
-    /// The version that `bytes` state.
-    pub version: u64,
-    /// The list with its signatures.
-    pub bytes: Vec<u8>,
-}
-
-impl SignedList {
-    /// Returns the number of rotations since `publisher`, or `None` if the list does not verify, then the version, and
-    /// whether it has its roles. A list of a retired key never replaces one of its successor, whatever its version.
-    pub fn get_rank(&self, publisher: Option<ListPublisher>) -> (Option<usize>, u64, bool) {
-        let list = SignedPeerList::parse(&self.bytes).ok();
-        let has_roles = list.as_ref().is_some_and(|list| !list.lacks_roles());
-        let rotation_count = list.and_then(|list| {
-            let Some(ListPublisher { genesis_hash, key }) = publisher else {
-                return Some(list.rotations().len());
-            };
-            list.verify_any_format(&genesis_hash, &key).ok()?;
-            Some(list.list_publishers().iter().rev().position(|signer| *signer == key).unwrap_or(0))
-        });
-        (rotation_count, self.version, has_roles)
-    }
-}
-
-/// The publisher of a network file, with the network for which it signs.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct ListPublisher {
-    genesis_hash: Hash,
-    key: SigningKey,
-}
-
-impl ListPublisher {
-    /// Returns `None` if `network` has no publisher.
-    pub fn from_network(network: &NetworkFile) -> Option<Self> {
-        Some(Self { genesis_hash: network.genesis_hash(), key: network.publisher? })
-    }
 }
 
 /// Takes `theirs` if only it differs from `base`. If both differ, `ours` remains.

@@ -1,6 +1,6 @@
 use std::path::Path;
 
-use superblock_chain::Consensus;
+use superblock_chain::{Consensus, Hash};
 use superblock_wire::{NetworkFile, PublicKey, TextFile};
 
 use super::{format::*, *};

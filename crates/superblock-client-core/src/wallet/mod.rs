@@ -9,14 +9,16 @@
 //! | `queries`, `peer_list`, `stored_sends` | the core's queries, on sockets |
 //! | `evidence`, `progress`, `sync_run` | one sync, on sockets |
 //! | `attempt`, `call` | a sync with its queries, and their restarts |
-//! | `send`, `watchlist`, `follow` | the other calls |
+//! | `delivery`, `send`, `forks`, `watchlist`, `follow` | the other calls |
 
 mod attempt;
 mod call;
 mod context;
+mod delivery;
 mod error;
 mod evidence;
 mod follow;
+mod forks;
 mod notices;
 mod peer_list;
 mod platform;

@@ -4,13 +4,13 @@ use std::{collections::BTreeSet, time::Duration};
 
 use superblock_wire::{EntryAddress, PeerAddress, PublicKey, Roles};
 
-use super::{Flag, NetworkMonitor, PeerSummary, Platform, Progress, Session, SyncReport, Wallet, draw_seed};
+use super::{Flag, NetworkMonitor, Platform, Progress, Session, Wallet, draw_seed};
 use crate::{
     TrafficBudget,
     peers::PeerMemory,
-    query::{QueryHandler, QueryMachine, QueryOutcome, QueryPeers, QuerySetup, Rival, ScoreFetch, Suspended},
+    query::{QueryHandler, QueryMachine, QueryOutcome, QueryPeers, QuerySetup, Suspended},
     state::State,
-    sync::{PeerOutcome, PeerReport, SyncMachine, Transport, WebSocketUse},
+    sync::{PeerReport, SyncMachine, Transport, WebSocketUse},
 };
 
 pub(super) struct Queries<'a, P: Platform> {
@@ -115,35 +115,9 @@ impl<'a, P: Platform> Queries<'a, P> {
     }
 }
 
-/// Returns the tip and the fork point of a peer whose score is missing.
-fn find_rival(peer: &PeerSummary) -> Option<Rival> {
-    let fork = peer.fork.filter(|fork| fork.peer_score.is_none() && peer.outcome == PeerOutcome::Lighter)?;
-    Some((peer.tip?, fork.fork_point))
-}
-
 impl<P: Platform> Wallet<P> {
     pub(super) fn create_session(&self, peers: &[PeerAddress], entries: Vec<EntryAddress>) -> P::Session {
         let roles = Roles { entries, ..Roles::default() };
         self.platform.create_session(&self.network.consensus, peers, &roles, TrafficBudget::default())
-    }
-
-    /// Asks the peers on lighter forks for their best arguments, and fills in each `fork.peer_score` of
-    /// `report` that one of them proves. The report's costs do not include this.
-    pub async fn explain_forks(&self, report: &mut SyncReport) {
-        if report.carrier == Some(super::Carrier::WebSocket) {
-            return;
-        }
-        let (addresses, rivals): (Vec<_>, Vec<_>) =
-            report.peers.iter().filter_map(|peer| Some((peer.peer.clone(), find_rival(peer)?))).unzip();
-        let (mut session, mut fetch) =
-            (self.create_session(&addresses, Vec::new()), ScoreFetch::new(&self.network.consensus, rivals));
-        // The scores that arrived before a suspension remain true.
-        let _ =
-            Queries::new(self, &mut session, Duration::MAX, &Flag::default()).run_handler(&mut fetch).await;
-        for peer in &mut report.peers {
-            if let Some((rival, fork)) = find_rival(peer).zip(peer.fork.as_mut()) {
-                fork.peer_score = fetch.find_score(rival);
-            }
-        }
     }
 }
