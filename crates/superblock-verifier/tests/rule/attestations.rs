@@ -241,6 +241,22 @@ fn peers_that_a_majority_marks_as_faulty_are_excluded_first() {
 }
 
 #[test]
+fn down_peers_are_excluded_in_the_order_in_which_a_majority_names_them() {
+    // The median indexes of the peers are 4, 3, 2, 1 and 1.
+    let orders = [[4, 3, 2, 1, 0], [0, 4, 3, 1, 2], [1, 3, 2, 4, 0]];
+    for (peer_count, expected) in [(10, vec![3, 4]), (11, vec![2, 3, 4]), (12, vec![1, 2, 3, 4])] {
+        let mut driver = create_honest_driver(peer_count, 3);
+        for (index, order) in orders.iter().enumerate() {
+            let mut attestation = build_marks(0..0, 0..0);
+            attestation.marks.down = order.iter().flat_map(|peer| name_keys(*peer..peer + 1)).collect();
+            add_attestations(&mut driver, index..index + 1, &attestation);
+        }
+        driver.verifier.exclude_marked_peers();
+        assert_eq!(list_excluded_peers(&driver), expected, "peer_count is {peer_count}");
+    }
+}
+
+#[test]
 fn marks_apply_once_and_to_no_drawn_peer() {
     let mut driver = create_honest_driver(24, 1);
     driver.verifier.draw_peer();

@@ -22,6 +22,19 @@ fn claims_proof_headers_and_opened_blocks_are_charged_to_their_peers() {
 }
 
 #[test]
+fn headers_from_a_machine_that_is_not_drawn_spend_the_budget_of_the_sync() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = Driver::without_draw(build_policy(), None, vec![Peer::new(&honest); 2]);
+    driver.ask_peers(1);
+    let request = OpeningRequest { heights: vec![1, 2], ..OpeningRequest::default() };
+    let opening = Opening::build(&**honest.view(), &request).unwrap();
+    let id = driver.open_round(to_endpoint(1), &honest, &[1, 2].map(Request::Block)).unwrap();
+    driver.send_responses(id, &[Response::Opening(opening)]);
+    let header_counts = [0, 1].map(|peer| driver.evidence().peers()[peer].header_count);
+    assert_eq!((header_counts, driver.evidence().count_headers()), ([1, 0], 3));
+}
+
+#[test]
 fn unrequested_blocks_refute_their_sender_and_spend_no_budget() {
     let honest = build_honest(TIP_HEIGHT);
     let mut driver = Driver::from_chains(&[&honest, &honest]);
