@@ -26,10 +26,12 @@ pub fn describe_payment(payment: &Payment, sync: &SyncReport) -> String {
             "Pending: a peer has the transaction in its pool, or in a block with too little work. This is no proof.".to_owned()
         }
         None if payment.status == PaymentStatus::Unknown => {
-            format!(
-                "Unknown: only {} of {} peers answered.",
-                payment.answered_peer_count, payment.asked_peer_count
-            )
+            let Payment { answered_peer_count, asked_peer_count, .. } = *payment;
+            if 2 * answered_peer_count > asked_peer_count {
+                "Unknown: no answer proved the transaction, and too few peers on the verified tip denied it.".to_owned()
+            } else {
+                format!("Unknown: only {answered_peer_count} of {asked_peer_count} peers answered.")
+            }
         }
         None => format!(
             "Unconfirmed: {} of {} peers answered, and none proved the transaction. This does not prove that it is absent.",

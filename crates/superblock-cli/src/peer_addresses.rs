@@ -14,6 +14,8 @@ use crate::members::Member;
 
 /// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
 const RECOMMENDED_PEER_COUNT: usize = 24;
+/// The fewest monitors of which a majority remains after the loss of one.
+const RECOMMENDED_MONITOR_COUNT: usize = 3;
 /// The 64 digits and any white space.
 const KEY_FILE_BYTES: RangeInclusive<u64> = 64..=1024;
 
@@ -35,11 +37,15 @@ fn report_peer_count(addresses: &[PeerAddress]) -> String {
 
 /// Like [`report_peer_count`], with the monitors and entries if there are any.
 pub fn report_members(peers: &[PeerAddress], roles: &Roles) -> String {
-    let mut text = report_peer_count(peers);
-    for (count, singular, plural) in [
-        (count_peers(&roles.monitors), "monitor", "monitors"),
-        (roles.list_entry_keys().len(), "entry", "entries"),
-    ] {
+    let (mut text, monitor_count) = (report_peer_count(peers), count_peers(&roles.monitors));
+    if (1..RECOMMENDED_MONITOR_COUNT).contains(&monitor_count) {
+        tracing::warn!(
+            "the file lists only {monitor_count} of the {RECOMMENDED_MONITOR_COUNT} recommended monitors, so the loss of one ends all attestation"
+        );
+    }
+    for (count, singular, plural) in
+        [(monitor_count, "monitor", "monitors"), (roles.list_entry_keys().len(), "entry", "entries")]
+    {
         text.extend((count > 0).then(|| format!(", {count} {}", if count == 1 { singular } else { plural })));
     }
     text

@@ -112,6 +112,10 @@ fn check_passes_a_mining_network_and_finds_its_newest_list() {
     assert_eq!(list_statuses(&report), [(&*peers[1], "healthy"), (&*peers[2], "healthy")]);
     assert_eq!([&report["version"], &report["machines"][0]["list_version"]], [version; 2]);
     network.workspace.assert_error("peer-list check --network network.toml", &["lists no peer"]);
+    let flags = format!("--network app.toml {KEY_FLAG} --peer {} --output next.toml", peers[1]);
+    network.workspace.run_command(&format!("peer-list sign {flags}"), 0);
+    let stdout = network.workspace.run_command(&format!("{command} --peer-list next.toml"), 0).stdout;
+    assert!(stdout.contains("Machines with an older list: 1."), "{stdout}");
 }
 
 #[test]

@@ -65,6 +65,34 @@ fn edits_and_rotations_keep_the_roles_and_print_the_changes() {
 }
 
 #[test]
+fn a_removal_takes_the_printed_digits_if_they_match_one_key() {
+    let (workspace, [first, second, third, fourth, monitor]) = create_workspace();
+    let similar = format!("{}{}", &first[..8], &fourth[8..]);
+    workspace.run_command(
+        &format!("{SIGN_COMMAND} --peer {first} {second} {third} {similar} --monitor {monitor}"),
+        0,
+    );
+    workspace.assert_error(&format!("{SIGN_COMMAND} --remove {}", &first[..8]), &["matches 2 keys"]);
+    workspace.assert_error(&format!("{SIGN_COMMAND} --remove {}@a.example:3", &second[..8]), &["matches no"]);
+    workspace
+        .run_command(&format!("{SIGN_COMMAND} --remove {} {}@a.example:4", &second[..8], &first[..8]), 0);
+    assert_eq!(read_ports(&workspace), json!([[1, 3], [5], []]));
+}
+
+#[test]
+fn an_edit_warns_without_a_last_list_and_with_fewer_than_three_monitors() {
+    let (workspace, [peer, monitors @ .., _]) = create_workspace();
+    let run_edit = |flags: &str| {
+        let stderr = workspace.run_command(&format!("{SIGN_COMMAND} {flags}"), 0).stderr;
+        ["peers.toml holds no current list", "recommended monitors"].map(|text| stderr.contains(text))
+    };
+    assert_eq!(run_edit(&format!("--add {peer}")), [true, false]);
+    for (monitor, expected) in monitors.iter().zip([true, true, false]) {
+        assert_eq!(run_edit(&format!("--monitor {monitor}")), [false, expected]);
+    }
+}
+
+#[test]
 fn a_wrong_edit_changes_nothing() {
     let (workspace, [first, second, monitor, ..]) = create_workspace();
     workspace.run_command(&format!("{SIGN_COMMAND} --peer {first} --monitor {monitor}"), 0);

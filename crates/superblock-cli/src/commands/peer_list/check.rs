@@ -225,6 +225,15 @@ impl Display for CheckReport {
         if let Some(message) = &self.message {
             writeln!(formatter, "Cannot compare the machines' chains: {message}.")?;
         }
+        let has_older_list =
+            |machine: &&MachineReport| machine.list_version.is_some_and(|own| own < self.version);
+        match self.machines.iter().filter(has_older_list).count() {
+            0 => {}
+            count => writeln!(
+                formatter,
+                "Machines with an older list: {count}. A node adopts a published list only if its network file names the publisher."
+            )?,
+        }
         let healthy_count =
             self.machines.iter().filter(|machine| machine.finding.status == MachineStatus::Healthy).count();
         write!(formatter, "{healthy_count} of {} machines are healthy.", self.machines.len())

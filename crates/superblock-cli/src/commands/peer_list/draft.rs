@@ -1,6 +1,7 @@
 //! What `sign` and `rotate` share: the next list, from the last one and the flags.
 
 use std::{
+    collections::HashSet,
     fs,
     path::{Path, PathBuf},
     time::SystemTime,
@@ -11,14 +12,14 @@ use serde_json::json;
 use superblock_net::{FileAccess, read_text_file, write_atomically};
 use superblock_wire::{
     EntryAddress, KeyPair, KeyRotation, MAXIMUM_LIST_VERSION, NetworkFile, PeerAddress, PeerList,
-    PeerListError, PublicKey, SignedPeerList, SigningKey, count_peers, parse_keys,
+    PeerListError, SignedPeerList, SigningKey, count_peers, parse_keys,
 };
 
 use super::nearby_files::{find_lists, find_network_file};
 use crate::{
     members::{Member, RoleArguments, list_members, split_members},
     output::{ExitStatus, Output},
-    peer_addresses::{complete_members, has_same_endpoint, inherit_roles, report_members, verify_list},
+    peer_addresses::{complete_members, inherit_roles, report_members, verify_list},
     publisher_history::PublisherHistory,
 };
 
@@ -35,7 +36,7 @@ pub(super) struct ListArguments {
     /// Add a peer, or a further address of one.
     #[arg(long = "add", value_name = "PEER", num_args = 1..)]
     added_peers: Vec<PeerAddress>,
-    /// Remove a key from any role, before the additions. With key@host:port, remove only that address.
+    /// Remove a key from any role, before the additions. Its first 8 digits suffice. With key@host:port, remove only that address.
     #[arg(long = "remove", value_name = "KEY", num_args = 1.., value_parser = parse_removal)]
     removals: Vec<Removal>,
     #[command(flatten)]
@@ -51,16 +52,18 @@ pub(super) struct ListArguments {
 
 #[derive(Clone)]
 struct Removal {
-    key: PublicKey,
-    address: Option<EntryAddress>,
+    /// The whole public key, or the 8 digits of it that the commands print.
+    key_prefix: String,
+    endpoint: Option<String>,
 }
 
 fn parse_removal(text: &str) -> anyhow::Result<Removal> {
-    if !text.contains('@') {
-        return Ok(Removal { key: parse_keys(text.trim())?.0, address: None });
+    let (key, endpoint) = text.split_once('@').map_or((text.trim(), None), |(key, rest)| (key, Some(rest)));
+    if key.len() == 8 {
+        return Ok(Removal { key_prefix: key.to_ascii_lowercase(), endpoint: endpoint.map(str::to_owned) });
     }
-    let address: EntryAddress = text.parse()?;
-    Ok(Removal { key: address.node.key, address: Some(address) })
+    let endpoint = endpoint.map(|_| text.parse()).transpose()?.as_ref().map(EntryAddress::format_endpoint);
+    Ok(Removal { key_prefix: parse_keys(key)?.0.to_string(), endpoint })
 }
 
 /// The files that the next list continues.
@@ -160,6 +163,12 @@ impl Draft {
                 other_path.display()
             );
         }
+        if self.arguments.peers.is_empty() {
+            tracing::warn!(
+                "--output {path} holds no current list, so the new one starts from the peers, monitors and entries of {}",
+                self.network_path.display()
+            );
+        }
         Ok(list_members(&network.peers, &network.roles))
     }
 
@@ -173,13 +182,21 @@ impl Draft {
         } else {
             (self.read_current_members().unwrap_or_else(|_| network_members.clone()), Vec::new())
         };
-        for Removal { key, address } in removals {
-            let is_removed = |Member { address: listed, .. }: &Member| {
-                listed.node.key == *key
-                    && address.as_ref().is_none_or(|address| has_same_endpoint(address, listed))
+        for Removal { key_prefix, endpoint } in removals {
+            let is_removed = |Member { address, .. }: &Member| {
+                address.node.key.to_string().starts_with(key_prefix)
+                    && endpoint.as_ref().is_none_or(|endpoint| *endpoint == address.format_endpoint())
             };
+            let keys = HashSet::<_>::from_iter(
+                current.iter().filter(|member| is_removed(member)).map(|member| member.address.node.key),
+            );
             // The rest may be that of a private key.
-            ensure!(current.iter().any(is_removed), "--remove {key:.8} matches no listed key or address");
+            ensure!(!keys.is_empty(), "--remove {key_prefix:.8} matches no listed key or address");
+            ensure!(
+                keys.len() == 1,
+                "--remove {key_prefix} matches {} keys, expected a whole key",
+                keys.len()
+            );
             members.retain(|member| !is_removed(member));
         }
         members.extend(roles.list_members(&[&peers[..], added_peers].concat()));
