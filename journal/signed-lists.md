@@ -45,6 +45,15 @@ Rejected:
 - Setting the minimum from the clock in `network-file`. Adding one node to an outdated address book would then void the
   current list, and bring back the peers that it retired.
 
+## The shipped version
+
+`network-file --peer-list` copies a list into the app, and every new install then downloaded the same list before its first draw:
+3 connections and 17.9 KB, against none and 10.5 KB without a publisher. A call now seeks only versions above `minimum_list_version`.
+The file can have been edited since it was written, so a failing sync still fetches that version, and ends early to have time for it.
+A first variant lacked the early end, and a wallet with 2 live peers of 8 refused at its deadline.
+
+A digest of the list in the network file would tell an edit exactly. It was rejected because release 0.4.0 refuses a file with an unknown key.
+
 ## Rotation
 
 A list carries the whole chain of rotations, so a wallet needs no state beside the list's bytes, and an app of any age

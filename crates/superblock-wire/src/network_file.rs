@@ -23,7 +23,8 @@ pub struct NetworkFile {
     pub reference_difficulty: Option<Work>,
     /// The key that signs newer lists of peers.
     pub publisher: Option<SigningKey>,
-    /// A wallet prefers `peers` to every signed list with a lower version, also to one that it has stored.
+    /// A wallet prefers `peers` to every signed list with a lower version, also to one that it has stored. It
+    /// downloads the list with this version only after a refusal.
     pub minimum_list_version: u64,
     /// The address book.
     pub peers: Vec<PeerAddress>,

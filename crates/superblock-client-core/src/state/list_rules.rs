@@ -53,9 +53,22 @@ impl ListRules<'_> {
         })
     }
 
+    /// Returns the version of the signed list from which the network file was written, or 0.
+    pub fn get_shipped_version(&self) -> u64 {
+        self.get_publisher().map_or(0, |_| self.network.minimum_list_version)
+    }
+
     /// Returns the highest version that would not replace the wallet's list, if any list can.
     pub fn find_known_version(&self, state: &State) -> Option<u64> {
         Some(self.get_requirement(state)?.minimum_version - 1)
+    }
+
+    /// Like [`Self::find_known_version`], but the shipped version counts as known. The network file may have been edited
+    /// since, so only a call that does not fail may rely on that.
+    pub fn find_presumed_version(&self, state: &State) -> Option<u64> {
+        let shipped_version = self.get_shipped_version();
+        let is_shipped = state.peer_list.as_ref().is_none_or(|list| list.version < shipped_version);
+        self.find_known_version(state).map(|version| if is_shipped { shipped_version } else { version })
     }
 
     /// Returns the nodes of the next sync. Their version is 0 unless they are a signed list.

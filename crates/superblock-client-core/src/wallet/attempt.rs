@@ -250,7 +250,11 @@ impl<P: Platform> Attempt<'_, P> {
                 queries.resend_transactions(&peers, send_check).await?;
                 self.has_resent = queries.round_trip_count > round_trip_count;
             }
+            let is_known = |version| outcome.peers.iter().all(|peer| peer.list_version <= version);
             let trigger = match outcome.result {
+                Ok(_) if client.get_list_rules().find_presumed_version(state).is_none_or(is_known) => {
+                    return Ok(());
+                }
                 Err(UndecidedReason::Overloaded) => return Ok(()),
                 Err(_) if !has_drawn => return Ok(()),
                 _ if !peers.entries.is_empty() => ListTrigger::Entries(&outcome.peers, peers.entries),

@@ -169,6 +169,7 @@ impl<P: Platform> Wallet<P> {
             self.stage_update(|ledger| state_cache.known_sends.record_report(ledger, &report.sends));
             report.state_recovery = report.state_recovery.or(state_cache.state_recovery.take());
             (report.byte_count, report.queued_duration) = (byte_count, queued_duration);
+            report.list_version = report.list_version.max(self.get_list_rules().get_shipped_version());
             report.elapsed = self.get_time().saturating_sub(start);
             return Ok(CallResult {
                 sync: report,

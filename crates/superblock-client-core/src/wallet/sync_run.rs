@@ -82,7 +82,7 @@ impl<P: Platform> Wallet<P> {
         let accepts_newer_list = !*has_requested_list
             && (!roles.monitors.is_empty() || state.peer_memory.is_list_retry_due(unix_time));
         candidate_list.version =
-            self.get_list_rules().find_known_version(state).filter(|_| accepts_newer_list);
+            self.get_list_rules().find_presumed_version(state).filter(|_| accepts_newer_list);
         candidate_list.is_shuffled = true;
         let candidates = candidate_list.peers.clone();
         let mut options = self.build_sync_options(deadline);

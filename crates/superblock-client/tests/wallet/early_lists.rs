@@ -105,3 +105,32 @@ async fn list_that_cannot_be_downloaded_prevents_no_sync() {
     }
     assert!(listed.expect_peers(0..8).await < Duration::from_secs(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn new_wallet_downloads_only_a_list_that_is_newer_than_its_network_file() {
+    for build_options in TRANSPORTS {
+        let mut listed = ListedNetwork::new_with_hellos(8);
+        listed.network.network_file.minimum_list_version = 5;
+        listed.publish_list(5, 0..8);
+        let client = listed.network.open_with_options(build_options(&listed.network));
+        for _ in 0..2 {
+            let report = client.sync(TIMEOUT).await.unwrap();
+            assert_eq!(
+                (report.result.is_ok(), report.list_version, listed.count_list_requests()),
+                (true, 5, 0)
+            );
+        }
+        listed.publish_list(6, 8..16);
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert_eq!((report.result.is_ok(), report.list_version), (true, 6));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_fetches_the_list_with_the_version_of_an_edited_network_file() {
+    let mut listed = ListedNetwork::new_with_hellos(8);
+    listed.network.network_file.minimum_list_version = 5;
+    listed.publish_list(5, 8..16);
+    listed.stop_peers(2..8);
+    listed.expect_peers(8..16).await;
+}
