@@ -3,6 +3,7 @@
 //!
 //! Wallets use `superblock-client`. This crate's API can change in any release.
 
+mod bucket;
 mod candidates;
 mod entries;
 mod entry_order;

@@ -12,7 +12,8 @@ use std::{
 use superblock_verifier::RequestId;
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 
-use super::{RequestTable, Tickets, bucket::Bucket};
+use super::{RequestTable, Tickets};
+use crate::bucket::Bucket;
 
 const PACKET_LENGTH: usize = MAXIMUM_DATAGRAM_SIZE;
 /// At least the bytes that the transport adds to a message, and to the first one of a connection.

@@ -7,7 +7,6 @@
 
 mod admission;
 mod body;
-pub(crate) mod bucket;
 mod budget;
 mod datagrams;
 mod interface;

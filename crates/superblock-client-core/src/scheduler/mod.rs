@@ -22,7 +22,10 @@ pub(crate) use attempt::find_due_time;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, Endpoint, RequestId, Timeouts};
 
-use crate::requests::{Carrier, Protocol, RequestTable, bucket};
+use crate::{
+    bucket,
+    requests::{Carrier, Protocol, RequestTable},
+};
 
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 /// The losses of a need after which it tries the other carrier, and between those tries.
