@@ -7,7 +7,7 @@
 //! 3. **Repeat.** Without candidates, the request with the fewest losses is repeated after a jittered, doubling timeout.
 //! 4. **Add a carrier** with every third hedge or repeat that follows no answer. Further hedges have it sooner, and so
 //!    does the first where UDP has not been shown to work.
-//! 5. **Take each hedge and repeat from the call's [`bucket`].** Answers refill it, and time does slowly.
+//! 5. **Take each hedge and repeat from the call's [`bucket`].** Answers refill it, and time does slowly. A long wait shrinks it.
 //!
 //! Only a [full attempt](attempt) has a fixed schedule and takes no token. A delay here never causes a timeout. See `journal/scheduler.md`.
 
