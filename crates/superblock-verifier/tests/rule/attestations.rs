@@ -268,6 +268,17 @@ fn marks_apply_once_and_to_no_drawn_peer() {
 }
 
 #[test]
+fn the_end_of_the_exclusions_draws_the_excluded_peers_that_precede_a_drawn_one() {
+    let mut driver = create_honest_driver(24, 1);
+    add_attestations(&mut driver, 0..1, &build_marks(1..3, 5..6));
+    driver.verifier.exclude_marked_peers();
+    assert_eq!([(); 2].map(|()| driver.verifier.draw_peer()), [0, 3].map(|index| Some(PeerIndex(index))));
+    assert_eq!([(); 2].map(|()| driver.verifier.include_marked_peers()), [true, false]);
+    let drawn = Vec::from_iter(driver.evidence().list_drawn_peers().map(|(peer, _)| peer.0));
+    assert_eq!((drawn, list_excluded_peers(&driver)), (vec![0, 1, 2, 3], vec![]));
+}
+
+#[test]
 fn delisted_peers_do_not_raise_the_limit_on_exclusions() {
     let mut driver = create_honest_driver(24, 1);
     (10..24).for_each(|index| driver.verifier.mark_delisted(PeerIndex(index)));

@@ -107,6 +107,19 @@ fn the_timeout_of_a_first_request_without_its_datagrams_turns_udp_on_and_closes_
 }
 
 #[test]
+fn resuming_datagrams_turns_udp_on_only_if_it_was_deferred() {
+    for (uses_datagrams, defers_datagrams) in [(false, false), (false, true), (true, false)] {
+        let peer = Peer::without_claim(PeerState::Awaited);
+        let mut driver = Driver::with_policy(Policy { uses_datagrams, ..Policy::default() }, [peer]);
+        if defers_datagrams {
+            driver.verifier.defer_datagrams();
+        }
+        driver.verifier.resume_datagrams();
+        assert_eq!(driver.verifier.uses_datagrams(to_endpoint(0)), uses_datagrams || defers_datagrams);
+    }
+}
+
+#[test]
 fn the_failed_lookups_before_the_first_answer_do_not_count_after_it() {
     let mut driver = Driver::new([(); 2].map(|()| Peer::without_claim(PeerState::Awaited)));
     let fail_lookup = |driver: &mut Driver, delay| {

@@ -1,7 +1,7 @@
 //! With monitors, claims over Noise are signed, and each can be forwarded as a complaint.
 
 use superblock_responder::{StreamResponder, TipSource, build_unknown_tip};
-use superblock_verifier::{ClaimKind, PeerIndex, Window, WrongReply};
+use superblock_verifier::{ClaimKind, PeerIndex, StandingClaim, Window, WrongReply};
 use superblock_wire::{
     Complaint, KnownTip, Request as WireRequest, Response, datagram::Nonce, decode,
     message::MAXIMUM_SIGNED_CLAIM_BYTES,
@@ -173,6 +173,23 @@ fn a_claim_after_an_attestation_has_a_complaint_with_the_last_challenges() {
             Some((peer.claim, peer.details))
         );
     }
+}
+
+#[test]
+fn the_first_complaint_about_a_ready_claim_stays_and_passes_to_the_next_sync() {
+    let peer = Peer::new(&build_honest(100));
+    let mut driver = draw_peer(&peer, 3);
+    add_attestations(&mut driver, 0..1, &build_attestation(&peer));
+    let [first, second] = [ClaimKind::First, ClaimKind::Refresh].map(|kind| {
+        send_signed_claim(&mut driver, to_endpoint(0), kind, &peer);
+        get_complaint(&driver, 0)
+    });
+    assert!(first.is_some() && second == first);
+    let (consensus, key) = (driver.evidence().consensus(), KEY_PAIRS[0].public_key());
+    let claim = StandingClaim::new(consensus, key, &peer.claim, None).unwrap().with_complaint(first.clone());
+    let mut next_driver = create_driver(vec![peer], 3);
+    next_driver.verifier.inherit_claim(&claim);
+    assert_eq!(get_complaint(&next_driver, 0), first);
 }
 
 /// A node that is catching up, and knows of a tip with this work.
