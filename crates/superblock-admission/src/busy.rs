@@ -91,11 +91,6 @@ impl BusyDetector {
         self.hello_rate >= self.busy_hello_rate || self.is_surging()
     }
 
-    /// Returns the rate in the `duration` since the last update.
-    pub fn get_last_hello_rate(&self, duration: f64) -> f64 {
-        self.hello_count / duration.max(crate::TICK_INTERVAL.as_secs_f64())
-    }
-
     pub fn get_hello_rate(&self) -> f64 {
         self.hello_rate
     }

@@ -14,6 +14,8 @@ const HEAVIER_SHARE: f64 = 0.25;
 const LOW_ATTENDANCE: f64 = 0.4;
 /// Bookings expect the measured attendance, but at least this.
 const LOWEST_EXPECTED_ATTENDANCE: f64 = 0.6;
+/// From this on they expect all, because the measurement is noisy and a deferral costs packets.
+const HIGH_ATTENDANCE: f64 = 0.7;
 /// The time in which a shrinking calendar falls to 1/e of its length.
 const SHRINK_SECONDS: f64 = 0.5;
 /// The first part of the calendar stays, so that new bookings are paced until their holders raise the attendance.
@@ -70,10 +72,12 @@ impl Calendar {
     pub fn book_packets(&mut self, queue: Queue, now: f64, packet_count: f64, capacity: f64) -> f64 {
         let (index, wait) = (queue as usize, self.get_wait(queue, now));
         // A phone that holds the tickets of several nodes uses one.
-        let duration =
-            self.find_attendance().map_or(1.0, |share| share.clamp(LOWEST_EXPECTED_ATTENDANCE, 1.0))
-                * packet_count
-                / capacity;
+        let duration = self
+            .find_attendance()
+            .filter(|share| *share < HIGH_ATTENDANCE)
+            .map_or(1.0, |share| share.max(LOWEST_EXPECTED_ATTENDANCE))
+            * packet_count
+            / capacity;
         let is_booked = |end_times: &[f64]| end_times.iter().any(|time| *time > now + wait);
         let share = match queue {
             Queue::Heavy | Queue::Dominant if is_booked(&self.end_times[..index]) => HEAVIER_SHARE,

@@ -3,8 +3,9 @@
 //! It has two signals: the delay that the node measures itself, and the part of the admitted sessions' requests that follow
 //! a loss, which shows a link that the node cannot observe. Under congestion the *measured throughput* is the capacity, so the
 //! rate starts from it and follows it. The first rate is thus right at any scale, and traffic that the gate cannot refuse causes no spiral.
+//! Where the cores are the bottleneck, their idle time gives the capacity sooner, and lets the rate leave room for hellos.
 
-use crate::{SESSION_PACKETS, ramp::Ramp};
+use crate::{SESSION_PACKETS, forecast::Forecast, processor::Processor, ramp::Ramp};
 
 /// A longer delay closes the gate. A block stalls a loaded core for about this long.
 const CONGESTED_DELAY_SECONDS: f64 = 0.1;
@@ -50,6 +51,19 @@ const RISE_SECONDS: f64 = 3.0;
 const CAPACITY_SECONDS: f64 = 4.0;
 /// The same after a queue. A starved node does not see most of its packets, and would book its whole calendar at that rate.
 const STARVED_CAPACITY_SECONDS: f64 = 30.0;
+/// While the idle time sets the rate, the capacity follows it within about this time, without and with a queue. A node that has
+/// been kept from running reads many packets at once.
+const CPU_CAPACITY_SECONDS: [f64; 2] = [0.7, 2.0];
+/// The target delay then. Due tickets arrive however slow the node is, and are repeated like hellos.
+const SHORT_TARGET_DELAY_SECONDS: f64 = 0.02;
+/// A lack of idle time lowers the rate at most to this part of the peak throughput, because other work may have taken it.
+const LOWEST_PEAK_SHARE: f64 = 0.4;
+/// Hellos *saturate* cores of a high usage if they ask for this multiple of the rate.
+const SATURATION_FACTOR: f64 = 2.0;
+/// Fewer hellos a second cannot, and the usage is that of other work.
+const SATURATION_HELLO_RATE: f64 = 60.0;
+/// The rate then leaves this many packets unused for each hello. An unanswered one causes several more.
+const HEADROOM_PACKETS: f64 = 0.8;
 /// The longest waits during a ramp, and after a long growth without congestion.
 const RAMP_WAIT_SECONDS: f64 = 0.3;
 const SEARCH_WAIT_SECONDS: f64 = 2.0;
@@ -66,8 +80,11 @@ pub(crate) struct Samples {
     pub request_counts: [(f64, f64); 2],
     pub has_deferral: bool,
     pub has_tickets: bool,
-    /// The packets a second that the hellos have asked for.
-    pub offered_rate: f64,
+    /// The first hellos of calls, and the packets that each asks for.
+    pub hello_count: f64,
+    pub session_packets: f64,
+    /// The busy part of the cores' time since the last such sample.
+    pub cpu_usage: Option<f64>,
 }
 
 /// Packets a second.
@@ -99,6 +116,11 @@ impl Mean {
         if self.weight > 0.0 { self.sum / self.weight } else { 0.0 }
     }
 
+    /// Returns whether a mean of events a second exceeds `limit` by two standard deviations.
+    fn exceeds_rate(self, limit: f64) -> bool {
+        self.sum > limit * self.weight + 2.0 * (limit * self.weight).sqrt() + 2.0
+    }
+
     /// Returns whether a mean of zeros and ones exceeds `limit` by two standard deviations.
     fn exceeds_share(self, limit: f64) -> bool {
         self.sum > limit * self.weight + 2.0 * (limit * (1.0 - limit) * self.weight).sqrt() + 2.0
@@ -121,6 +143,8 @@ struct Limit {
     /// The highest throughput under congestion.
     peak_throughput: f64,
     has_had_queue: bool,
+    /// Whether hellos have saturated the cores, and no loss has lowered the rate lately.
+    is_cpu_bound: bool,
     /// The time for which losses have been reported.
     congested_seconds: f64,
     /// When a loss last lowered the rate.
@@ -134,6 +158,10 @@ pub(crate) struct Controller {
     pub samples: Samples,
     limit: Option<Limit>,
     ramp: Ramp,
+    processor: Processor,
+    /// Whether the cores have a high usage while tickets wait, and whether hellos saturate them.
+    lacks_cpu_time: bool,
+    is_saturated: bool,
     delay: f64,
     /// Since the last decrease for a loss.
     loss: Mean,
@@ -144,6 +172,7 @@ pub(crate) struct Controller {
     light_request_rate: Mean,
     throughput: Mean,
     ungated_rate: Mean,
+    hello_rate: Mean,
 }
 
 impl Controller {
@@ -154,9 +183,15 @@ impl Controller {
             .or(self.ramp.get_rate().map(|rate| Rates { total: rate, gated: rate }))
     }
 
-    /// Returns the packets a second that sessions can get once the hellos have ended.
-    pub fn get_capacity(&self) -> Option<f64> {
-        self.limit.map(|limit| limit.capacity).or(self.ramp.get_rate())
+    /// Returns `None` while the gate is open.
+    pub fn get_forecast(&self) -> Option<Forecast> {
+        let capacity = self.limit.map(|limit| limit.capacity).or(self.ramp.get_rate())?;
+        Some(Forecast::new(capacity, self.get_reserved_rate(), self.is_saturated))
+    }
+
+    /// Returns whether hellos saturate the cores.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
     }
 
     /// Returns the longest wait that is reasonable. It is short while no congestion has shown the capacity.
@@ -188,9 +223,9 @@ impl Controller {
         is_open
     }
 
-    /// Returns whether queues or losses have begun.
+    /// Returns whether queues, losses or a lack of CPU time have begun.
     pub fn is_strained(&self) -> bool {
-        self.delay > BUSY_DELAY_SECONDS || self.loss.exceeds_share(EXCESS_LOSS)
+        self.lacks_cpu_time || self.delay > BUSY_DELAY_SECONDS || self.loss.exceeds_share(EXCESS_LOSS)
     }
 
     /// Returns whether the losses that wallets report at `now` can have occurred at the current rate.
@@ -206,8 +241,10 @@ impl Controller {
         self.delay > TARGET_DELAY_SECONDS
     }
 
-    pub fn get_ungated_rate(&self) -> f64 {
+    /// Returns the packets a second that sessions cannot have.
+    fn get_reserved_rate(&self) -> f64 {
         self.ungated_rate.get_value()
+            + f64::from(self.is_saturated) * HEADROOM_PACKETS * self.hello_rate.get_value()
     }
 
     pub fn get_delay(&self) -> f64 {
@@ -251,12 +288,18 @@ impl Controller {
             let exponent = duration / THROUGHPUT_SECONDS;
             self.throughput.add_samples(samples.packet_count, duration, exponent);
             self.ungated_rate.add_samples(samples.ungated_packet_count, duration, 2.0 * exponent);
+            self.hello_rate.add_samples(samples.hello_count, duration, exponent);
         } else {
-            (self.throughput, self.ungated_rate) = Default::default();
+            (self.throughput, self.ungated_rate, self.hello_rate) = Default::default();
+        }
+        self.processor.record_packets(samples.packet_count, duration);
+        if let Some(usage) = samples.cpu_usage {
+            self.processor.record_usage(usage, self.get_rates().is_some());
         }
     }
 
-    /// Takes the samples of the last `duration`, at whose end the node's delay was `delay`. Returns whether there is congestion.
+    /// Takes the samples of the last `duration`, at whose end the node's delay was `delay`. Returns whether the gate has
+    /// just closed, or there is a queue or a loss.
     pub fn update_rate(&mut self, now: f64, duration: f64, delay: f64) -> bool {
         let samples = std::mem::take(&mut self.samples);
         // A surge leaves no time to tell a queue from a stall.
@@ -272,13 +315,27 @@ impl Controller {
             (self.throughput.get_value(), self.loss.get_value(), duration.min(0.25));
         let loss_limit = self.get_loss_limit();
         let is_lossy = self.loss.exceeds_share(loss_limit);
-        let is_congested = (is_lossy || ends_ramp || self.delay.min(delay) > CONGESTED_DELAY_SECONDS)
+        let (cpu_capacity, has_high_usage) =
+            (self.processor.estimate_capacity(), self.processor.has_high_usage());
+        let offered_rate = self.hello_rate.get_value() * samples.session_packets;
+        let has_many_hellos = self.hello_rate.exceeds_rate(SATURATION_HELLO_RATE);
+        let is_exceeded = |rate: &f64| has_many_hellos && offered_rate > SATURATION_FACTOR * rate;
+        let ramp_capacity = cpu_capacity.filter(|rate| self.is_ramping() && is_exceeded(rate));
+        let is_congested = (is_lossy
+            || ends_ramp
+            || (has_high_usage && ramp_capacity.is_some())
+            || self.delay.min(delay) > CONGESTED_DELAY_SECONDS)
             && throughput > MINIMUM_RATE;
         let carried_rate = if self.is_strained() { 0.0 } else { throughput - self.ungated_rate.get_value() };
         self.ramp.update_rate(now, duration, delay.max(self.delay), &samples, carried_rate);
+        if let Some(rate) = ramp_capacity {
+            let reserved_rate =
+                self.ungated_rate.get_value() + HEADROOM_PACKETS * self.hello_rate.get_value();
+            self.ramp.limit_rate((rate - reserved_rate).max(MINIMUM_GATED_SHARE * rate).max(MINIMUM_RATE));
+        }
         if is_congested && self.limit.is_none() {
             self.ramp.end_ramp();
-            let (rate, base_loss) = (throughput, loss_limit);
+            let (rate, base_loss) = (ramp_capacity.filter(|_| !is_lossy).unwrap_or(throughput), loss_limit);
             self.limit = Some(Limit {
                 rate,
                 rates: Rates { total: rate, gated: rate },
@@ -287,13 +344,18 @@ impl Controller {
                 base_loss,
                 peak_throughput: rate,
                 has_had_queue: false,
+                is_cpu_bound: false,
                 congested_seconds: 0.0,
                 loss_time: f64::MIN,
                 active_time: now,
             });
         }
+        self.is_saturated = has_high_usage && self.limit.is_some_and(|limit| is_exceeded(&limit.rate));
+        self.lacks_cpu_time =
+            self.is_saturated || (has_high_usage && samples.has_tickets && self.has_limit());
+        let reserved_rate = self.get_reserved_rate();
         let Some(limit) = &mut self.limit else { return false };
-        if is_congested {
+        if is_congested || self.is_saturated {
             limit.peak_throughput = limit.peak_throughput.max(throughput);
         } else if throughput > 2.0 * limit.peak_throughput && self.delay < TARGET_DELAY_SECONDS {
             // That congestion was not the load's: a client has reported false losses, or another process has had the core.
@@ -311,6 +373,10 @@ impl Controller {
         let delivered_rate = throughput
             * (1.0
                 - 0.5 * (self.recent_loss.get_value() - limit.base_loss.min(CONGESTED_LOSS / 3.0)).max(0.0));
+        limit.is_cpu_bound =
+            (limit.is_cpu_bound || self.is_saturated) && now > limit.loss_time + LIMIT_SECONDS;
+        let cpu_capacity =
+            cpu_capacity.filter(|rate| limit.is_cpu_bound && (has_high_usage || *rate > limit.rate));
         if is_lossy {
             (limit.rate, limit.loss_time, limit.growth_seconds) = (0.9 * delivered_rate, now, 0.0);
             limit.capacity = limit.capacity.min(limit.rate.max(0.7 * limit.capacity));
@@ -319,6 +385,11 @@ impl Controller {
         } else if self.delay > TARGET_DELAY_SECONDS {
             limit.rate += step / THROUGHPUT_SECONDS * (delivered_rate - limit.rate);
             (limit.growth_seconds, limit.has_had_queue) = (0.0, true);
+        } else if let Some(rate) = cpu_capacity {
+            limit.rate += step / THROUGHPUT_SECONDS
+                * (rate.max(LOWEST_PEAK_SHARE * limit.peak_throughput) - limit.rate)
+                + step * FAIR_GROWTH_PACKETS;
+            limit.growth_seconds = 0.0;
         } else if limit.rate < 1.2 * throughput && now < limit.active_time + 1.0 {
             let idleness = 1.0 - self.delay / TARGET_DELAY_SECONDS;
             limit.growth_seconds += step * idleness;
@@ -330,10 +401,19 @@ impl Controller {
             limit.growth_seconds = (limit.growth_seconds - step).max(0.0);
         }
         limit.rate = limit.rate.max(MINIMUM_RATE);
-        let seconds = if limit.has_had_queue { STARVED_CAPACITY_SECONDS } else { CAPACITY_SECONDS };
-        limit.capacity = limit.rate.max(limit.capacity + step / seconds * (limit.rate - limit.capacity));
-        let total = limit.rate * (1.0 + (TARGET_DELAY_SECONDS - self.delay) / DRAIN_SECONDS);
-        let gated = (total - self.ungated_rate.get_value()).max(MINIMUM_GATED_SHARE * total);
+        limit.has_had_queue |= self.is_saturated;
+        let has_queue = self.delay > TARGET_DELAY_SECONDS;
+        let seconds = match (limit.rate > limit.capacity, cpu_capacity) {
+            (true, None) => step,
+            (true, Some(_)) if has_queue => CPU_CAPACITY_SECONDS[1],
+            (_, Some(_)) if !has_queue => CPU_CAPACITY_SECONDS[0],
+            _ if limit.has_had_queue => STARVED_CAPACITY_SECONDS,
+            _ => CAPACITY_SECONDS,
+        };
+        limit.capacity += step / seconds * (limit.rate - limit.capacity);
+        let target_delay = cpu_capacity.map_or(TARGET_DELAY_SECONDS, |_| SHORT_TARGET_DELAY_SECONDS);
+        let total = limit.rate * (1.0 + (target_delay - self.delay) / DRAIN_SECONDS);
+        let gated = (total - reserved_rate).max(MINIMUM_GATED_SHARE * total);
         limit.rates = Rates { total, gated: gated.min(limit.rates.gated + step / RISE_SECONDS * total) };
         self.limit.take_if(|limit| !samples.has_tickets && now >= limit.active_time + LIMIT_SECONDS);
         is_congested

@@ -17,7 +17,9 @@ use crate::{
     busy::BusyDetector,
     calendar::{Calendar, Queue},
     controller::{Controller, Mean},
+    forecast::{Forecast, Onset},
     marks::OverloadMarks,
+    processor::BASELINE_SECONDS,
     tables::{Session, SessionTable, SourceTable, Usage, compute_age, convert_to_milliseconds},
 };
 
@@ -26,7 +28,7 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// The packets of a connection up to its first response, with the key exchange as its equivalent in packets.
 pub const CONNECTION_PACKETS: usize = 16;
 
-/// A relay request, and its reply.
+/// A relay request and its reply, before any has been measured.
 const RELAY_PACKETS: f64 = 3.0;
 /// The packets of an admitted connection after [`CONNECTION_PACKETS`].
 const STREAM_PACKETS: f64 = 12.0;
@@ -55,12 +57,9 @@ const SHORT_WAIT_SECONDS: f64 = 0.25;
 const SAMPLE_WEIGHT: u16 = 8;
 /// After any wait a wallet sends one request and not two, which halves the cost of deferring it.
 const SAMPLE_WAIT: Duration = Duration::from_millis(1);
-/// The part of the capacity that tickets book. The rest is for what their holders send besides: further hellos, and claim requests after a new block.
-const BOOKED_SHARE: f64 = 0.9;
-/// Tickets book at least this part of it during a burst of hellos. An early ticket costs two packets, and a late one idles the node.
-const MINIMUM_BOOKED_SHARE: f64 = 0.25;
-/// The expected remaining duration of a burst of hellos.
-const BURST_SECONDS: f64 = 5.0;
+/// During a surge, the listener's backlog holds this many connections, and those that the node can serve in [`BACKLOG_SECONDS`].
+const MINIMUM_BACKLOG_LENGTH: u32 = 2;
+const BACKLOG_SECONDS: f64 = 0.03;
 /// The time for which a hello counts as recent.
 const HELLO_WAIT_SECONDS: f64 = 0.3;
 const DEFERRAL_REPORT_SECONDS: f64 = 1.0;
@@ -92,6 +91,8 @@ pub enum Traffic {
     Data,
     /// A served query and its replies.
     Query,
+    /// A served request for relayed claims or attestations, and its replies.
+    Relay,
     /// The other packets of admitted sessions.
     Other,
 }
@@ -114,6 +115,9 @@ pub struct GateStatus {
     pub is_busy: bool,
     /// Lengthens the time between two relay batches that are far from full, if it exceeds 1.
     pub batch_factor: f64,
+    /// The connections that may wait for their accept, from a surge of hellos until its queue has drained. The kernel completes
+    /// those at about 10 packets each, even while that leaves the node no CPU time.
+    pub backlog_length: Option<u32>,
 }
 
 /// The admission of one node. Each `now` is the time on one monotonic clock.
@@ -122,6 +126,11 @@ pub struct Gate {
     controller: Controller,
     bucket: Bucket,
     calendar: Calendar,
+    onset: Onset,
+    /// Whether [`GateStatus::backlog_length`] is set.
+    has_surge: bool,
+    /// The time of the last sample of the CPU usage.
+    usage_time: f64,
     sessions: SessionTable,
     sources: SourceTable,
     update_time: f64,
@@ -134,10 +143,11 @@ pub struct Gate {
     hello_wait: (f64, f64),
     /// Until then, a deferral counts as recent.
     report_end_time: f64,
-    /// The mean packets of a data request and of a query, with their replies.
+    /// The mean packets of a relay request, a data request and a query, with their replies.
+    relay_packets: f64,
     data_packets: f64,
     query_packets: f64,
-    /// The packets of a session's later queries, and those packets and the sessions since the last update.
+    /// The packets of a session's queries and requests for attestations, and those packets and the sessions since the last update.
     audit_packets: Mean,
     audit_samples: (f64, f64),
     /// Until then, wallets that accept waits count as waiting.
@@ -154,6 +164,7 @@ struct Arrival {
     cookie: Option<(Cookie, CookieFields)>,
     flags: RequestFlags,
     packet_count: f64,
+    /// Whether a plain sync has no such request.
     is_query: bool,
 }
 
@@ -191,6 +202,9 @@ impl Gate {
             controller: Controller::default(),
             bucket: Bucket::default(),
             calendar: Calendar::default(),
+            onset: Onset::default(),
+            has_surge: false,
+            usage_time: f64::MIN,
             sessions: SessionTable::new(),
             sources: SourceTable::new(),
             update_time: 0.0,
@@ -199,6 +213,7 @@ impl Gate {
             promised_packet_count: 0.0,
             hello_wait: (0.0, 0.0),
             report_end_time: 0.0,
+            relay_packets: RELAY_PACKETS,
             data_packets: SESSION_PACKETS - RELAY_PACKETS,
             query_packets: SESSION_PACKETS,
             audit_packets: Mean::default(),
@@ -210,16 +225,16 @@ impl Gate {
     }
 
     fn get_session_packets(&self) -> f64 {
-        RELAY_PACKETS + self.data_packets + self.audit_packets.get_value().min(MAXIMUM_AUDIT_PACKETS)
+        self.relay_packets + self.data_packets + self.audit_packets.get_value().min(MAXIMUM_AUDIT_PACKETS)
     }
 
-    /// Returns the packets a second at which tickets are booked, or `None` if the gate is open.
-    fn refill_bucket(&mut self, now: f64) -> Option<f64> {
+    /// Returns `None` if the gate is open.
+    fn refill_bucket(&mut self, now: f64) -> Option<Forecast> {
         match self.controller.get_rates() {
             Some(rates) => self.bucket.refill_tokens(now, rates),
             None => self.bucket.fill_tokens(),
         }
-        Some(BOOKED_SHARE * self.controller.get_capacity()?)
+        self.controller.get_forecast()
     }
 
     fn take_serial(&mut self) -> u16 {
@@ -253,6 +268,7 @@ impl Gate {
         if wait_limit_ms.is_none() {
             let was_surging = self.busy.is_surging();
             self.busy.record_hello();
+            self.controller.samples.hello_count += 1.0;
             self.marks.record_hello(seconds, source);
             if !was_surging && self.busy.is_surging() && self.controller.start_ramp(seconds) {
                 self.refill_bucket(seconds);
@@ -260,9 +276,12 @@ impl Gate {
             }
         }
         let mut fields = CookieFields { kind: CookieKind::Hello, time: now, serial: self.take_serial() };
-        if let Some(capacity) = self.refill_bucket(seconds) {
+        if let Some(forecast @ Forecast { capacity, .. }) = self.refill_bucket(seconds) {
             let usage = self.sources.get_usage(source, seconds);
-            let wait = self.calendar.get_wait(Queue::select(usage, capacity), seconds);
+            let wait = self
+                .calendar
+                .get_wait(Queue::select(usage, capacity), seconds)
+                .max(self.onset.get_wait(seconds));
             if wait <= self.hello_wait.0 || seconds >= self.hello_wait.1 + HELLO_WAIT_SECONDS {
                 self.hello_wait = (wait, seconds);
             }
@@ -278,6 +297,7 @@ impl Gate {
             } else if wait <= SHORT_WAIT_SECONDS || !self.controller.has_limit() {
                 fields.time = now + SAMPLE_WAIT;
             } else {
+                self.onset.record_ticket(seconds, wait + session_packets / forecast.get_rate(wait));
                 self.deferred_hello_count = self.deferred_hello_count.wrapping_add(1);
                 (fields.kind, fields.time) = (CookieKind::Sample, now + SAMPLE_WAIT);
                 if !self.deferred_hello_count.is_multiple_of(SAMPLE_WEIGHT) {
@@ -308,9 +328,9 @@ impl Gate {
         let packet_count = match request {
             DatagramRequest::Data { .. } => self.data_packets,
             DatagramRequest::Query { .. } => self.query_packets,
-            _ => RELAY_PACKETS,
+            _ => self.relay_packets,
         };
-        let is_query = matches!(request, DatagramRequest::Query { .. });
+        let is_query = matches!(request, DatagramRequest::Query { .. } | DatagramRequest::Attest { .. });
         self.admit_arrival(now, &Arrival { address, source, cookie, flags, packet_count, is_query })
     }
 
@@ -361,7 +381,7 @@ impl Gate {
             }
             _ => {}
         }
-        let capacity = self.refill_bucket(seconds);
+        let forecast = self.refill_bucket(seconds);
         let usage = self.sources.add_usage(source, seconds, packet_count);
         self.marks.record_proof(seconds, source, Usage::from_session_rate(self.busy.get_session_rate()));
         let session = arrival.hash_session().and_then(|hash| self.sessions.find_session(hash));
@@ -370,10 +390,9 @@ impl Gate {
                 if self.has_credit(used_count, usage) && compute_age(time, seconds) < SESSION_SECONDS =>
             {
                 let used_count = used_count + packet_count.ceil() as u16;
-                // The admission has paid for a mean sync.
-                self.bucket.take_tokens(
-                    (f64::from(used_count) - self.get_session_packets()).clamp(0.0, packet_count),
-                );
+                // The admission has paid for a mean sync, and `used_count` rounds each request up.
+                let paid_count = self.get_session_packets().ceil() + 1.0;
+                self.bucket.take_tokens((f64::from(used_count) - paid_count).clamp(0.0, packet_count));
                 let session =
                     Session::Admitted { time, packet_count: used_count, request_count: request_count + 1 };
                 return self.serve_request(seconds, arrival, usage, session);
@@ -407,15 +426,16 @@ impl Gate {
         self.sources.add_usage(source, seconds, sample_packets);
         let booked_packets =
             sample_packets + if !is_admitted && flags.accepts_wait { session_packets } else { 0.0 };
-        let wait = capacity.filter(|_| booked_packets > 0.0).map_or(0.0, |capacity| {
-            let short_queue = select_queue(usage, capacity, true);
+        let wait = forecast.filter(|_| booked_packets > 0.0).map_or(0.0, |forecast| {
+            let short_queue = select_queue(usage, forecast.capacity, true);
             let is_continuation = match class {
                 Class::Claimant => self.calendar.get_wait(short_queue, seconds) < CLAIMANT_WAIT_SECONDS,
                 Class::Continuation => new_kind != Some(CookieKind::SecondTicket),
                 _ => false,
             };
-            let queue = select_queue(usage, capacity, is_continuation);
-            self.book_packets(seconds, queue, booked_packets, capacity)
+            let queue = select_queue(usage, forecast.capacity, is_continuation);
+            let rate = forecast.get_rate(self.calendar.get_wait(queue, seconds));
+            self.calendar.book_packets(queue, seconds, booked_packets, rate)
         });
         if is_admitted {
             self.busy.session_count += f64::from(session.is_none());
@@ -457,25 +477,14 @@ impl Gate {
         self.controller.get_rates().is_none() || (class == Class::Legacy && !is_contended)
     }
 
-    /// Returns the wait of the booking.
-    fn book_packets(&mut self, now: f64, queue: Queue, packet_count: f64, capacity: f64) -> f64 {
-        // The hellos that take part of the capacity now probably continue for a while.
-        let hello_share = (1.0 - self.calendar.get_wait(queue, now) / BURST_SECONDS).min(0.0).exp();
-        let rate = (capacity - hello_share * self.controller.get_ungated_rate())
-            .max(MINIMUM_BOOKED_SHARE * capacity);
-        self.calendar.book_packets(queue, now, packet_count, rate)
-    }
-
     fn serve_request(&mut self, now: f64, arrival: &Arrival, usage: Usage, session: Session) -> Decision {
         arrival.hash_session().inspect(|hash| self.sessions.insert_session(*hash, session));
         // Repeats may not raise the cost, and with it everyone's wait.
         let weight = if usage.count_doublings() == 0.0 { 1.0 } else { HEAVY_COST_WEIGHT };
-        match session {
-            Session::Admitted { request_count: 1, .. } => self.audit_samples.1 += weight,
-            _ if arrival.is_query && !arrival.flags.follows_loss => {
-                self.audit_samples.0 += weight * arrival.packet_count
-            }
-            _ => {}
+        self.audit_samples.1 +=
+            weight * f64::from(matches!(session, Session::Admitted { request_count: 1, .. }));
+        if arrival.is_query && !arrival.flags.follows_loss {
+            self.audit_samples.0 += weight * arrival.packet_count;
         }
         if matches!(session, Session::Admitted { request_count: ..=LOSS_SAMPLE_LIMIT, .. }) {
             self.record_request(now, arrival.source, usage, arrival.flags);
@@ -512,7 +521,7 @@ impl Gate {
         *counts = (counts.0 + f64::from(flags.follows_loss), counts.1 + 1.0);
     }
 
-    /// Records work that the node has done. For [`Traffic::Data`] and [`Traffic::Query`], it is that of one request.
+    /// Records work that the node has done. For [`Traffic::Data`], [`Traffic::Query`] and [`Traffic::Relay`], it is that of one request.
     pub fn record_traffic(&mut self, traffic: Traffic, packet_count: usize) {
         let packet_count = packet_count as f64;
         self.controller.samples.packet_count += packet_count;
@@ -520,6 +529,7 @@ impl Gate {
             Traffic::Ungated => self.controller.samples.ungated_packet_count += packet_count,
             Traffic::Data => self.data_packets += (packet_count - self.data_packets) / 128.0,
             Traffic::Query => self.query_packets += (packet_count - self.query_packets) / 32.0,
+            Traffic::Relay => self.relay_packets += (packet_count - self.relay_packets) / 32.0,
             Traffic::Other => {}
         }
     }
@@ -559,6 +569,14 @@ impl Gate {
                     && self.marks.has_several_sources(now.as_secs_f64())))
     }
 
+    /// Calls `read_usage` if the next update needs it. That returns the busy part of the time of the node's cores since its last call.
+    pub fn sample_cpu_usage(&mut self, now: Duration, read_usage: impl FnOnce() -> Option<f64>) {
+        let now = now.as_secs_f64();
+        if self.controller.get_rates().is_some() || now >= self.usage_time + BASELINE_SECONDS {
+            (self.controller.samples.cpu_usage, self.usage_time) = (read_usage(), now);
+        }
+    }
+
     /// Adapts the rate. `delay` is how long a request of a light source has lately waited for the node's attention.
     pub fn update_rate(&mut self, now: Duration, delay: Duration) -> GateStatus {
         let now = now.as_secs_f64();
@@ -575,11 +593,14 @@ impl Gate {
             self.calendar = Calendar::default();
         }
         self.controller.samples.has_tickets = self.calendar.get_longest_wait(now) > 0.0;
-        self.controller.samples.offered_rate =
-            self.busy.get_last_hello_rate(duration) * self.get_session_packets();
+        let session_packets = self.get_session_packets();
+        self.controller.samples.session_packets = session_packets;
         if self.controller.update_rate(now, duration, delay.as_secs_f64()) {
             if is_ramping {
                 self.bucket.restore_penalties();
+                if self.controller.is_saturated() {
+                    self.onset = Onset::new(now);
+                }
             }
             self.bucket.discard_surplus();
         }
@@ -595,14 +616,19 @@ impl Gate {
 
         self.busy.update_rates(now, duration, self.controller.is_strained());
         let gated_rate = self.controller.get_rates().map(|rates| rates.gated);
+        let hello_wait =
+            (self.hello_wait.0 - (now - self.hello_wait.1)).min(self.calendar.get_longest_wait(now));
+        let has_deferral = now < self.report_end_time || self.onset.is_active(now);
+        self.has_surge = self.controller.is_saturated()
+            || (self.has_surge && (hello_wait > 0.0 || self.controller.has_queue()));
         GateStatus {
-            session_rate: gated_rate.map(|rate| rate / self.get_session_packets()),
+            backlog_length: self.controller.get_forecast().filter(|_| self.has_surge).map(|forecast| {
+                MINIMUM_BACKLOG_LENGTH
+                    + (BACKLOG_SECONDS * forecast.capacity / CONNECTION_PACKETS as f64) as u32
+            }),
+            session_rate: gated_rate.map(|rate| rate / session_packets),
             wait: Duration::from_secs_f64(self.calendar.get_longest_wait(now)),
-            hello_wait: Duration::from_secs_f64(
-                (self.hello_wait.0 - (now - self.hello_wait.1))
-                    .min(self.calendar.get_longest_wait(now))
-                    .max(SHORT_WAIT_SECONDS * f64::from(now < self.report_end_time)),
-            ),
+            hello_wait: Duration::from_secs_f64(hello_wait.max(SHORT_WAIT_SECONDS * f64::from(has_deferral))),
             hello_rate: self.busy.get_hello_rate(),
             delay: Duration::from_secs_f64(self.controller.get_delay()),
             is_busy: self.is_busy(Duration::from_secs_f64(now)),

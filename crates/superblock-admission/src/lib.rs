@@ -8,8 +8,10 @@ mod bucket;
 mod busy;
 mod calendar;
 mod controller;
+mod forecast;
 mod gate;
 mod marks;
+mod processor;
 mod ramp;
 mod tables;
 

@@ -1,6 +1,6 @@
 //! The slow start of a surge. A node that admitted all of it until it measured a queue would already have sent seconds of work into its link.
 
-use crate::{SESSION_PACKETS, controller::Samples};
+use crate::{SESSION_PACKETS, TICK_INTERVAL, controller::Samples};
 
 /// The first rate of a node that has carried no load lately.
 const FIRST_RATE: f64 = 30.0 * SESSION_PACKETS;
@@ -33,6 +33,10 @@ impl Ramp {
         self.state.get_or_insert((FIRST_RATE.max(PROVEN_FACTOR * self.proven_rate), now));
     }
 
+    pub fn limit_rate(&mut self, limit: f64) {
+        self.state.iter_mut().for_each(|(rate, _)| *rate = rate.min(limit));
+    }
+
     pub fn end_ramp(&mut self) {
         self.state = None;
     }
@@ -40,7 +44,9 @@ impl Ramp {
     /// `carried_rate` is the sessions' packets a second, or 0 under a strain.
     pub fn update_rate(&mut self, now: f64, duration: f64, delay: f64, samples: &Samples, carried_rate: f64) {
         self.proven_rate = carried_rate.max(self.proven_rate * (-duration / PROVEN_SECONDS).exp());
-        self.state.iter_mut().for_each(|(rate, _)| *rate = rate.max(OFFERED_SHARE * samples.offered_rate));
+        let offered_rate =
+            samples.hello_count * samples.session_packets / duration.max(TICK_INTERVAL.as_secs_f64());
+        self.state.iter_mut().for_each(|(rate, _)| *rate = rate.max(OFFERED_SHARE * offered_rate));
         if let Some((rate, time)) = self.state.as_mut().filter(|_| samples.has_deferral) {
             *rate *= 1.0 + (GROWTH * (1.0 - delay / SLOW_DELAY_SECONDS)).max(MINIMUM_GROWTH);
             *time = now;

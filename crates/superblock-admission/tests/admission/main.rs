@@ -5,4 +5,5 @@ mod costs;
 mod fairness;
 mod marks;
 mod model;
+mod processor;
 mod rival;

@@ -37,6 +37,8 @@ pub struct Scenario {
     pub loads: Vec<(f64, f64)>,
     /// Whether the nodes cannot observe the bottleneck's delay.
     pub is_hidden: bool,
+    /// If set, the bottleneck is the nodes' core, of which they see the usage. Other work, which yields to them, takes this part of its idle time.
+    pub background_usage: Option<f64>,
     /// The bottleneck stalls for this long every 2 s.
     pub stall_seconds: f64,
     /// The probability that an access link loses a packet.
@@ -56,6 +58,7 @@ impl Scenario {
             capacities: vec![(0.0, capacity)],
             loads: loads.to_vec(),
             is_hidden: false,
+            background_usage: None,
             stall_seconds: 0.0,
             loss: 0.0,
             deadline_seconds: 600.0,
@@ -116,6 +119,11 @@ pub struct Model {
     pub phones: Vec<Phone>,
     pub rival: Option<Rival>,
     pub statuses: Vec<(f64, GateStatus)>,
+    /// For each update, its time and the total time in which the bottleneck has been idle.
+    pub idle_times: Vec<(f64, f64)>,
+    /// The time and that total of the gates' last sample.
+    usage_sample: (f64, f64),
+    idle_seconds: f64,
     gates: Vec<Gate>,
     random: Pcg64Mcg,
     now: f64,
@@ -159,6 +167,9 @@ impl Model {
             phones: Vec::new(),
             rival: scenario.rival.clone(),
             statuses: Vec::new(),
+            idle_times: Vec::new(),
+            usage_sample: (-1.0, -1.0),
+            idle_seconds: 0.0,
             gates: (0..scenario.node_count).map(|index| Gate::new(CookieKey([index as u8; 16]))).collect(),
             random: Pcg64Mcg::seed_from_u64(1),
             now: 0.0,
@@ -212,6 +223,7 @@ impl Model {
             return None;
         }
         let capacity = capacities.iter().rfind(|(time, _)| *time <= self.now)?.1;
+        self.idle_seconds += (self.now - self.free_time).max(0.0);
         self.free_time = self.free_time.max(self.now) + 1.0 / (capacity * SYNC_PACKETS * *node_count as f64);
         (!self.random.random_bool(self.scenario.loss)).then_some(self.free_time)
     }
@@ -274,6 +286,9 @@ impl Model {
             Event::Arrival { phone, packet } => self.deliver_packet(phone, packet),
             Event::Tick => {
                 let interval = TICK_INTERVAL.as_secs_f64();
+                self.idle_seconds += (self.now - self.free_time).max(0.0);
+                self.free_time = self.free_time.max(self.now);
+                self.report_usage();
                 if (self.now + interval / 2.0) % 2.0 < interval {
                     self.free_time = self.free_time.max(self.now) + self.scenario.stall_seconds;
                 }
@@ -295,6 +310,25 @@ impl Model {
                 }
             }
         }
+    }
+
+    fn report_usage(&mut self) {
+        let (sample, last_sample) = ((self.now, self.idle_seconds), self.usage_sample);
+        self.idle_times.push(sample);
+        let Some(background_usage) = self.scenario.background_usage else { return };
+        // An open gate samples rarely, and takes this last interval for the mean.
+        let idle_share = (sample.1 - last_sample.1) / (sample.0 - last_sample.0);
+        self.usage_sample = sample;
+        for gate in &mut self.gates {
+            let now = Duration::from_secs_f64(self.now);
+            gate.sample_cpu_usage(now, || Some(1.0 - (1.0 - background_usage) * idle_share));
+        }
+    }
+
+    /// Returns the part of the time from `start_time` to `end_time` in which the bottleneck was idle.
+    pub fn compute_idle_share(&self, start_time: f64, end_time: f64) -> f64 {
+        let find_total = |limit| self.idle_times.iter().rfind(|(time, _)| *time <= limit).unwrap().1;
+        (find_total(end_time) - find_total(start_time)) / (end_time - start_time)
     }
 
     fn deliver_packet(&mut self, index: usize, packet: Packet) {

@@ -3,6 +3,7 @@
 use std::{
     hash::{BuildHasher, RandomState},
     net::{IpAddr, SocketAddr},
+    os::fd::OwnedFd,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -18,7 +19,7 @@ use tokio::{
     time::{sleep_until, timeout},
 };
 
-use super::{ServerMetrics, connection_table::get_source};
+use super::{ServerMetrics, connection_table::get_source, cpu_usage::UsageReader, listener::limit_backlog};
 
 /// The runtime's timers are late by up to this much on an idle machine.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
@@ -33,11 +34,15 @@ struct State {
     /// When the next update is due, unless the server is idle.
     update_time: Option<Instant>,
     has_traffic: bool,
+    usage_reader: Option<UsageReader>,
+    listener: Option<OwnedFd>,
 }
 
 pub(super) struct Admission {
     state: Mutex<State>,
     first_traffic: Notify,
+    /// Notified when the node begins to have a wait to report.
+    pub first_wait: Notify,
     /// Its keys are random, so that nobody can aim at another source's slot.
     hasher: RandomState,
     pub cookie_key: CookieKey,
@@ -57,13 +62,21 @@ impl Admission {
                 queue_delays: Default::default(),
                 has_traffic: false,
                 update_time: None,
+                usage_reader: UsageReader::open(),
+                listener: None,
             }),
             first_traffic: Notify::new(),
+            first_wait: Notify::new(),
             hasher: RandomState::new(),
             cookie_key,
             start_time: Instant::now(),
             metrics,
         })
+    }
+
+    /// Lets the gate shorten the backlog of `listener`.
+    pub fn set_listener(&self, listener: OwnedFd) {
+        self.state.lock().listener = Some(listener);
     }
 
     fn hash_source(&self, source: IpAddr) -> SourceHash {
@@ -157,8 +170,18 @@ impl Admission {
             .update_time
             .map_or(Duration::ZERO, |time| now.saturating_duration_since(time + TIMER_RESOLUTION));
         let (delay_sum, delay_count) = std::mem::take(&mut state.queue_delays);
+        let GateStatus { backlog_length, hello_wait, .. } = state.status;
+        state.gate.sample_cpu_usage(self.convert_time(now), || state.usage_reader.as_mut()?.read_usage());
         state.status =
             state.gate.update_rate(self.convert_time(now), timer_delay + delay_sum / delay_count.max(1));
+        if let Some(listener) =
+            state.listener.as_ref().filter(|_| state.status.backlog_length != backlog_length)
+        {
+            limit_backlog(listener, state.status.backlog_length);
+        }
+        if hello_wait.is_zero() && !state.status.hello_wait.is_zero() {
+            self.first_wait.notify_one();
+        }
         state.update_time = std::mem::take(&mut state.has_traffic).then_some(now + TICK_INTERVAL);
         self.metrics.admission().record_status(&state.status);
     }
@@ -169,6 +192,14 @@ impl Admission {
         let mut state = self.state.lock();
         if state.update_time.is_some_and(|time| now >= time) {
             self.update_gate(&mut state, now);
+        }
+    }
+
+    /// Keeps the usage of the cores current while the node has no client.
+    pub fn update_if_idle(&self) {
+        let mut state = self.state.lock();
+        if state.update_time.is_none() {
+            self.update_gate(&mut state, Instant::now());
         }
     }
 

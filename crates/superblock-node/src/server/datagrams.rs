@@ -170,7 +170,7 @@ impl DatagramService {
         let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
             .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
         self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
-        self.server.admission.record_traffic(Traffic::Other, 1 + count_datagrams(&datagrams));
+        self.server.admission.record_traffic(Traffic::Relay, 1 + count_datagrams(&datagrams));
         self.socket.queue_datagrams(&datagrams, path)
     }
 

@@ -3,6 +3,7 @@
 use std::{
     io,
     net::{IpAddr, SocketAddr},
+    os::fd::OwnedFd,
     sync::Arc,
     time::Duration,
 };
@@ -81,6 +82,14 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     #[cfg(target_os = "linux")]
     SockRef::from(&listener).set_tcp_quickack(false)?;
     Ok(listener)
+}
+
+/// Shortens the backlog of `listener` to `length`, or restores it.
+pub(super) fn limit_backlog(listener: &OwnedFd, length: Option<u32>) {
+    let length = length.map_or(BACKLOG_LENGTH, |length| length.min(BACKLOG_LENGTH));
+    if let Err(error) = SockRef::from(listener).listen(length as i32) {
+        tracing::debug!(%error, length, "cannot change the backlog of the listener");
+    }
 }
 
 /// Spawns `serve` for each connection. A task ends when `table` evicts it or is dropped.

@@ -14,6 +14,7 @@ mod cached_view;
 mod client_counter;
 mod connection;
 pub(crate) mod connection_table;
+mod cpu_usage;
 mod datagram_socket;
 mod datagrams;
 mod limits;
@@ -159,6 +160,7 @@ fn spawn_tasks(
 ) -> std::io::Result<JoinSet<()>> {
     let directory_task = relay::maintain_directory(server.clone());
     let listener_descriptor = sockets.listener.as_fd().try_clone_to_owned()?;
+    server.admission.set_listener(listener_descriptor.try_clone()?);
     let monitor_task = monitor::monitor_server(
         server.clone(),
         sockets.datagram_socket.clone_descriptor()?,

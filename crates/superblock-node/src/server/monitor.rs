@@ -62,6 +62,7 @@ pub(super) async fn monitor_server(server: Arc<Server>, datagram_socket: OwnedFd
         let delay = deadline.elapsed().saturating_sub(TIMER_TOLERANCE);
         server.metrics.record_events(Event::TimerDelay, delay.as_millis() as usize);
         operation.record_progress();
+        server.admission.update_if_idle();
         server.metrics.record_events(Event::DroppedDatagram, datagram_drops.take_count());
         // A listener also counts stray resets, which every wallet sends.
         let is_limited = server.socket_load.take_listener_limit();

@@ -77,6 +77,10 @@ pub(super) async fn run_probes(server: &Server) {
                 let prefixes = std::mem::take(&mut *requests.peers.lock());
                 prefixes.iter().filter_map(|prefix| directory.find_peer(prefix)).flat_map(list_due_machines).collect()
             }
+            // A probe carries the load report, without which the phones of other entries send further hellos.
+            () = server.admission.first_wait.notified(), if peers.len() <= FAST_PROBE_COUNT => {
+                peers.iter().flat_map(list_due_machines).collect()
+            }
             () = sleep_until(tick_time) => {
                 requests.remaining_fast_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).ok();
                 tick_time = compute_aligned_deadline(requests.get_interval());
