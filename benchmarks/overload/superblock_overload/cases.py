@@ -7,6 +7,7 @@ import signal
 import time
 from collections.abc import Callable
 
+from .capacity import StepResult, estimate_capacity
 from .firewall import check_firewalls
 from .load import Load, check_histories, read_cpu_seconds
 from .network import Network, Node
@@ -17,6 +18,9 @@ STEADY_TIMEOUT_SECONDS = 30
 # The steady load before a trigger.
 CONTROL_SECONDS = 10
 RECOVERED_SHARE = 0.95
+LATENCY_LIMIT_SECONDS = 1
+# The approximate time for which the nodes remember an overload.
+OVERLOAD_MEMORY_SECONDS = 10
 
 
 def sleep_until(unix_seconds: float) -> None:
@@ -47,38 +51,39 @@ def start_peer_usage(network: Network) -> Callable[[], str]:
     return describe_usage
 
 
-def search_capacity(network: Network, name: str, rate: float, factor: float, precision: float) -> float:
-    """Raises or lowers `rate` by `factor` until the result changes, and then bisects to a ratio of `precision`."""
+def search_capacity(network: Network, name: str, first_rate: float, ratio: float) -> float:
+    """Runs the steps of `estimate_capacity`, each for half of `options.duration`."""
     duration = network.options.duration / 2
-    highest_pass, lowest_failure = 0.0, math.inf
-    for index in range(12):
-        load = Load(network, f"{name}{index}", rate, duration, STEADY_TIMEOUT_SECONDS // 3)
+    results: list[StepResult] = []
+
+    def run_step(rate: float) -> StepResult:
+        if results and results[-1] is not StepResult.PASSED:
+            time.sleep(OVERLOAD_MEMORY_SECONDS)
+        load = Load(network, f"{name}{len(results)}", rate, duration, STEADY_TIMEOUT_SECONDS // 3)
         load.wait_for_start()
         read_peer_usage = start_peer_usage(network)
         usage = load.measure_usage(duration - 0.5)
         peer_usage = read_peer_usage() if network.entries else ""
         history = load.finish_calls()
         latencies = history.list_latencies()
-        p99, refusal_count = get_percentile(latencies, 0.99), latencies.count(math.inf)
+        p50, p99 = get_percentile(latencies, 0.5), get_percentile(latencies, 0.99)
+        refusal_count = latencies.count(math.inf)
         print(
-            f"{rate:.0f}/s: p50 {get_percentile(latencies, 0.5):.2f} p99 {p99:.2f} s, {refusal_count} refused, "
+            f"{rate:.0f}/s: p50 {p50:.2f} p99 {p99:.2f} s, {refusal_count} refused, "
             f"{sum(history.packet_counts) / len(latencies):.1f} packets/sync; {usage}; lag {history.get_lag():.3f} s"
             + peer_usage
         )
-        if p99 < 1 and refusal_count == 0:
-            highest_pass = rate
+        if p99 < LATENCY_LIMIT_SECONDS and refusal_count == 0:
+            results.append(StepResult.PASSED)
         else:
-            lowest_failure = rate
-            # The nodes remember an overload for about this long.
-            time.sleep(10)
-        if lowest_failure < precision * highest_pass:
-            break
-        rate = min(factor * rate, math.sqrt(highest_pass * lowest_failure)) if highest_pass else rate / factor
-    return highest_pass
+            results.append(StepResult.MISSED if p50 < LATENCY_LIMIT_SECONDS else StepResult.SATURATED)
+        return results[-1]
+
+    return estimate_capacity(run_step, first_rate, ratio)
 
 
 def find_capacity(network: Network) -> int:
-    print(f"capacity: {search_capacity(network, 'step', network.options.capacity, 1.4, 1.1):.0f} calls/s")
+    print(f"capacity: {search_capacity(network, 'step', 0.8 * network.options.capacity, 1.1):.0f} calls/s")
     return check_histories(network)
 
 
@@ -87,8 +92,10 @@ def measure_entry_scaling(network: Network) -> int:
     rates: dict[int, float] = {}
     for count in network.options.entry_counts:
         network.write_network_file("wallet-network.toml", network.monitors, network.entries[:count])
-        first_rate = next(iter(rates.values()), 0) or network.options.capacity
-        rates[count] = search_capacity(network, f"entries{count}-", count * first_rate, 1.12, 1.06) / count
+        if rates:
+            time.sleep(OVERLOAD_MEMORY_SECONDS)
+        expected_rate = count * (next(iter(rates.values()), 0) or network.options.capacity)
+        rates[count] = search_capacity(network, f"entries{count}-", 0.8 * expected_rate, 1.07) / count
     violation_count = check_histories(network)
     for count, rate in rates.items():
         print(f"{count} entry cores: {count * rate:.0f} calls/s, {rate / next(iter(rates.values())):.0%} of linear")

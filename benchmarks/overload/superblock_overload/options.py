@@ -9,7 +9,7 @@ The nodes and a user-space tunnel, which delays each packet, share the first cor
 Real wallets arrive in an open loop on the other cores, with a round trip of 100 ms and 1% payments.
 
 cases:
-  capacity  finds the highest load with a p99 under 1 s and no refusal
+  capacity  finds the highest load with a p99 under 1 s and no refusal, in steps of 10%
   overload  FACTOR (5) times the capacity for DURATION, from a cold start
   recovery  FACTOR (0.5) times the capacity throughout, and 3 times that load in addition for DURATION
   faults    FACTOR (0.5) times the capacity throughout. For DURATION, a fifth of the peers lose power,
@@ -37,7 +37,7 @@ VARIANTS = {
 }
 # By option: the type, the default, the default with --quick, and the help text.
 SCALED_OPTIONS: dict[str, tuple[type, float, float, str]] = {
-    "capacity": (float, 800, 240, "syncs per second; the first load of the capacity case"),
+    "capacity": (float, 800, 240, "syncs per second; the capacity case starts at 80%% of it"),
     "duration": (int, 20, 10, "seconds of overload or faults; twice the length of a step of the capacity case"),
     "timeout": (int, 120, 30, "seconds for each call; at most 30 in the cases with a steady load"),
     "recovery": (int, 60, 30, "seconds of steady load after DURATION"),
