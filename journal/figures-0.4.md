@@ -64,9 +64,9 @@ superblock load --network network.toml --chain chain --rate "$RATE" --duration 3
 On these machines, 0.3.0 carries 13,000 and collapses at 15,000. A prototype without a chain carries 26,000. Hostile nodes run on each
 generator's loopback, so nobody relays them. Nodes send through `io_uring`; where a container forbids that, the capacity is lower.
 
-![The p99 rises from 0.25 s at 6,500 syncs per second to 1.15 s at 19,500](../docs/images/latency.svg)
+![The p99 rises from 0.25 s at 6,500 syncs per second to 1.15 s at 19,500](latency-0.4.svg)
 
-`cargo run -p superblock-testkit --example plot_latency < docs/images/latency.json` plots each load's worst run.
+The plot shows each load's worst run. Release 0.4.0 has its data and the example `plot_latency` that draws it.
 
 | one run of 8 to 60 s, without a refusal | syncs/s | p99 s | target |
 |---|---|---|---|

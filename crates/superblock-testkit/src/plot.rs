@@ -18,7 +18,6 @@ const PLOT_SIZE: (u32, u32) = (960, 460);
 const LEGEND_WIDTH: u32 = 250;
 
 /// One line.
-#[derive(serde::Deserialize)]
 pub struct Series {
     /// The text in the legend.
     pub label: String,
