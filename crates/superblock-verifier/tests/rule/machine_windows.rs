@@ -120,6 +120,16 @@ fn resuming_datagrams_turns_udp_on_only_if_it_was_deferred() {
 }
 
 #[test]
+fn an_expiry_does_not_forget_a_machine_without_an_address() {
+    let mut driver = Driver::new([Peer::new(&build_honest(100)), Peer::without_claim(PeerState::Awaited)]);
+    for _ in 0..2 {
+        driver.verifier.record_failed_lookup(to_endpoint(1));
+        driver.advance_time(4000);
+    }
+    assert!(driver.evidence().lacks_address(to_endpoint(1)));
+}
+
+#[test]
 fn the_failed_lookups_before_the_first_answer_do_not_count_after_it() {
     let mut driver = Driver::new([(); 2].map(|()| Peer::without_claim(PeerState::Awaited)));
     let fail_lookup = |driver: &mut Driver, delay| {

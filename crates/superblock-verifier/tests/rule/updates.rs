@@ -45,6 +45,17 @@ fn an_update_is_all_that_a_new_or_returning_client_needs() {
 }
 
 #[test]
+fn a_prefetched_update_counts_only_for_its_own_tip() {
+    let honest = build_honest(TIP_HEIGHT);
+    let mut driver = Driver::from_chains(&[&honest]);
+    for (chain, expected) in [(build_fork(1900, 50), Some(Missing::Proof)), (honest.clone(), None)] {
+        let (tip, body) = (driver.find_tip(&honest), encode(&Update::build(&chain, 0).unwrap()));
+        let is_accepted = driver.verifier.add_prefetched_update(to_endpoint(0), tip, &body, u16::MAX);
+        assert_eq!((is_accepted, driver.find_missing(&honest)), (expected.is_none(), expected));
+    }
+}
+
+#[test]
 fn an_update_serves_a_later_tip_of_the_same_chain() {
     let [older, newer] = [TIP_HEIGHT, TIP_HEIGHT + 1].map(build_honest);
     let mut driver =
