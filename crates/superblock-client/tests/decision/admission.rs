@@ -431,3 +431,19 @@ fn a_stored_chain_above_every_entry_costs_at_most_4_hellos() {
         assert_eq!(list_datagrams(&record).into_iter().filter(is_hello).count(), 4);
     }
 }
+
+#[test]
+fn a_busy_entry_serves_only_its_own_side_of_a_fork_however_many_drawn_peers_are_on_the_other() {
+    let (rival, honest) = (build_fork(5000, 2100), SimulatedPeer::from_prover(&HONEST).add_overload_marks());
+    for fork_count in [3, 4, 5] {
+        let peers = [list_peers(&rival, fork_count), vec![honest.clone(); LIST_LENGTH - fork_count]].concat();
+        let stored = build_stored_chain(&build_fork(1000, 0));
+        for record in run_syncs(peers, 10, |setup| setup.stored = Some(stored.clone())) {
+            assert_adopts_honest_tip(&record);
+            let honest_datagrams = record.peers[fork_count..].iter().map(|peer| &peer.datagrams);
+            let datagram_counts = honest_datagrams.map(Vec::len).filter(|count| *count > 0);
+            // The hello, the update, the relayed claims, the fork search and two openings of samples.
+            assert_eq!(Vec::from_iter(datagram_counts), [6], "{fork_count} peers on the fork");
+        }
+    }
+}

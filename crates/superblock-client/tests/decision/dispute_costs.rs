@@ -41,7 +41,7 @@ fn an_audit_takes_one_round_and_at_most_a_sixth_more_samples_than_the_bound() {
             compute_minimum_samples(&HONEST, &rival, HONEST_HEIGHT - depth),
         );
         assert!((minimum..=minimum + minimum / 6).contains(&count), "depth {depth}: {count} for {minimum}");
-        assert_eq!(record.outcome.round_trip_count, 5, "depth {depth}");
+        assert_eq!(record.outcome.round_trip_count, 4, "depth {depth}");
     }
 }
 
@@ -53,7 +53,7 @@ fn a_weekly_swing_of_the_hash_rate_repeats_no_samples() {
         let record =
             create_setup(&honest, [list_peers(&honest, 3), list_peers(&rival, 5)].concat()).run_sync();
         assert_adopts(&record, &honest);
-        assert_eq!(record.outcome.round_trip_count, 5, "depth {depth}");
+        assert_eq!(record.outcome.round_trip_count, 4, "depth {depth}");
     }
 }
 

@@ -131,7 +131,13 @@ fn may_serve_tip(state: &SyncState, entry: Endpoint, tip: TipIndex) -> bool {
         && !is_claimant(state, entry, tip)
         && !state.is_refuted(entry)
         && failure_times.all(|(_, time)| *time + BLOCK_RELAY_DURATION <= state.now())
-        && (!state.is_disputed(tip) || state.reaches_only_websockets())
+        && (!state.is_disputed(tip)
+            || state.reaches_only_websockets()
+            || list_served_tips(state, entry).any(|other| other == tip))
+}
+
+fn list_served_tips(state: &SyncState, endpoint: Endpoint) -> impl Iterator<Item = TipIndex> {
+    state.get_machine(endpoint).answered_rounds.iter().map(|(tip, _)| *tip)
 }
 
 /// Ends the rounds that an entry cannot serve. Nothing could come of their timeouts.
@@ -331,8 +337,14 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
         machines.retain(|(_, endpoint)| state.has_room(*endpoint));
     }
     machines.sort_by_key(|(claim, endpoint)| {
-        let machine = state.get_machine(*endpoint);
+        let (machine, evidence) = (state.get_machine(*endpoint), state.evidence());
+        let is_heavier_fork = |other| {
+            evidence.get_tip(other).block().work > evidence.get_tip(tip).block().work
+                && !evidence.is_recent_ancestor(tip, other)
+        };
         (
+            // An entry that has served a heavier fork has left the chain of `tip`.
+            claim.is_none() && list_served_tips(state, *endpoint).any(is_heavier_fork),
             !(state.table.has_idle_connection(*endpoint) && state.has_datagram_answer()),
             machine.is_slow,
             !state.has_room(*endpoint),
