@@ -8,7 +8,7 @@ use std::sync::{
 use superblock_proof::Prover;
 use superblock_responder::{StreamResponder, build_unknown_tip};
 use superblock_simulator::{PeerContext, SimulatedPeer, SyncRecord};
-use superblock_testkit::adversary::Action;
+use superblock_testkit::adversary::{Action, Fault, Strategy};
 use superblock_wire::{Request, encode};
 
 use crate::{cheap_chains::build_cheap_extension, fixture::*};
@@ -56,4 +56,20 @@ fn the_claims_of_one_peer_are_bounded() {
     let record = run_against(SimulatedPeer { round_trip: to_duration(5), ..peer });
     assert_adopts_honest_tip(&record);
     assert!(record.peers[0].claims.len() <= 32, "{} claims", record.peers[0].claims.len());
+}
+
+#[test]
+fn a_sync_refuses_early_once_its_only_peers_stall_or_answer_with_new_tips() {
+    let faults = [Fault::Silence, Fault::Reset, Fault::UnknownTip];
+    for first_seed in [8, 15, 22, 29, 36] {
+        let adversaries = (first_seed..first_seed + 7)
+            .map(|seed| build_adversary(Strategy::Stall, faults[seed as usize % 3], seed));
+        let record = create_setup(
+            &HONEST,
+            adversaries.map(|adversary| SimulatedPeer::from_adversary(&adversary)).collect(),
+        )
+        .run_sync();
+        assert_refuses(&record, "no_verifiable_proof");
+        assert_ends_within(&record, 21_000);
+    }
 }

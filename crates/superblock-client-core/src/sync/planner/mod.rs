@@ -251,10 +251,11 @@ impl<'a> Planner<'a> {
         let (stalled, served): (Vec<TipIndex>, Vec<_>) = ranking
             .iter()
             .partition(|tip| evidence.list_claims(**tip).all(|claim| evidence.has_expired(claim)));
-        if served.is_empty()
+        // A peer that answers each round with a new tip always has a claim that has stalled without a timeout.
+        if evidence.list_valid_claims().all(|claim| claim.state != ClaimState::Standing)
             && !self.state.may_be_loaded()
-            && !stalled.is_empty()
-            && self.has_blocker_timeout_expired(&stalled)
+            && !ranking.is_empty()
+            && self.has_blocker_timeout_expired(&ranking)
         {
             return Some(explain_lack_of_tips(evidence));
         }
