@@ -37,6 +37,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [checker-reachability](checker-reachability.md) | Who was reachable | [checks-that-can-fail](checks-that-can-fail.md) |
 | [checks-that-can-fail](checks-that-can-fail.md) | Checks that can fail | |
 | [ci-time](ci-time.md) | CI in under 15 minutes | |
+| [client-size](client-size.md) | The client's size, and its import cycles | |
 | [cluster-load](cluster-load.md) | Load across machines: from 15,000 syncs a second to 40,000 | [relay-load](relay-load.md) |
 | [data-directory](data-directory.md) | What a node may assume of its lock, its file system and its threads | |
 | [datagram-claims](datagram-claims.md) | Claims by datagram | partly: [relayed-claims](relayed-claims.md) |
