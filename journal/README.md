@@ -53,6 +53,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [figures-before-0.4](figures-before-0.4.md) | Figures from the development of 0.4 | |
 | [final-check](final-check.md) | The final check | |
 | [final-check-0.4](final-check-0.4.md) | The final check of 0.4.0 | |
+| [fork-capacity](fork-capacity.md) | Capacity under a fork | |
 | [fuzzing](fuzzing.md) | Fuzzing behind puzzles and checksums | |
 | [generator-limits](generator-limits.md) | The load generator's descriptors and CPU time | partly: [wallet-cpu](wallet-cpu.md) |
 | [generator-speed](generator-speed.md) | Generating histories quickly | |
