@@ -103,6 +103,11 @@ impl Calendar {
         self.end_times.iter_mut().for_each(|time| *time = time.min(now + limit));
     }
 
+    /// Leaves the present bookings out of the attendance, because their tickets are due at other times.
+    pub fn clear_slots(&mut self) {
+        self.slots.clear();
+    }
+
     pub fn record_due_ticket(&mut self, packet_count: f64) {
         self.claimed_packet_count += packet_count;
     }

@@ -335,7 +335,8 @@ impl Controller {
         }
         if is_congested && self.limit.is_none() {
             self.ramp.end_ramp();
-            let (rate, base_loss) = (ramp_capacity.filter(|_| !is_lossy).unwrap_or(throughput), loss_limit);
+            let (rate, base_loss) =
+                (cpu_capacity.filter(|_| has_high_usage && !is_lossy).unwrap_or(throughput), loss_limit);
             self.limit = Some(Limit {
                 rate,
                 rates: Rates { total: rate, gated: rate },
@@ -350,7 +351,14 @@ impl Controller {
                 active_time: now,
             });
         }
-        self.is_saturated = has_high_usage && self.limit.is_some_and(|limit| is_exceeded(&limit.rate));
+        // A node with a long queue answers, and so counts, only some hellos.
+        self.is_saturated = has_high_usage
+            && (has_many_hellos || self.delay > CONGESTED_DELAY_SECONDS)
+            && self.limit.is_some_and(|limit| {
+                offered_rate
+                    > SATURATION_FACTOR
+                        * if self.has_queue() { throughput.min(limit.rate) } else { limit.rate }
+            });
         self.lacks_cpu_time =
             self.is_saturated || (has_high_usage && samples.has_tickets && self.has_limit());
         let reserved_rate = self.get_reserved_rate();

@@ -53,8 +53,10 @@ const PHONE_SESSION_COUNT: f64 = 2.0;
 const EARLY_TOLERANCE: Duration = Duration::from_millis(20);
 /// With a shorter wait, a hello's sender books for itself at its first request.
 const SHORT_WAIT_SECONDS: f64 = 0.25;
-/// Otherwise one hello in this many gets no ticket, and books for all of them once its address is proven.
-const SAMPLE_WEIGHT: u16 = 8;
+/// Otherwise one hello in this many gets no ticket, and books for all of them once its address is proven. That costs two packets, so
+/// the second weight applies where [`RARE_SAMPLE_HELLO_RATE`] saturates the cores. The lowest bit of its serial number is the index.
+const SAMPLE_WEIGHTS: [u16; 2] = [8, 32];
+const RARE_SAMPLE_HELLO_RATE: f64 = 1000.0;
 /// After any wait a wallet sends one request and not two, which halves the cost of deferring it.
 const SAMPLE_WAIT: Duration = Duration::from_millis(1);
 /// During a surge, the listener's backlog holds this many connections, and those that the node can serve in [`BACKLOG_SECONDS`].
@@ -299,13 +301,20 @@ impl Gate {
             } else {
                 self.onset.record_ticket(seconds, wait + session_packets / forecast.get_rate(wait));
                 self.deferred_hello_count = self.deferred_hello_count.wrapping_add(1);
-                (fields.kind, fields.time) = (CookieKind::Sample, now + SAMPLE_WAIT);
-                if !self.deferred_hello_count.is_multiple_of(SAMPLE_WEIGHT) {
-                    let spread =
-                        (2.0 * f64::from(SAMPLE_WEIGHT) * session_packets / capacity).max(wait.min(1.0));
-                    (fields.kind, fields.time) =
-                        (CookieKind::Ticket, self.draw_due_time(seconds, wait, spread));
-                }
+                let is_rare =
+                    self.controller.is_saturated() && self.busy.get_hello_rate() > RARE_SAMPLE_HELLO_RATE;
+                let weight = SAMPLE_WEIGHTS[usize::from(is_rare)];
+                fields = if self.deferred_hello_count.is_multiple_of(weight) {
+                    let serial = fields.serial << 1 | u16::from(is_rare);
+                    CookieFields { kind: CookieKind::Sample, time: now + SAMPLE_WAIT, serial }
+                } else {
+                    let spread = (2.0 * f64::from(weight) * session_packets / capacity).max(wait.min(1.0));
+                    CookieFields {
+                        kind: CookieKind::Ticket,
+                        time: self.draw_due_time(seconds, wait, spread),
+                        ..fields
+                    }
+                };
             }
         }
         Some(self.create_ticket(fields, address, now))
@@ -418,11 +427,10 @@ impl Gate {
         let is_admitted =
             self.is_exempt(seconds, class, usage) || self.bucket.admit_session(class, usage, session_packets);
         // The other hellos of a sample have their tickets, even if it is admitted.
-        let sample_packets = if new_kind == Some(CookieKind::Sample) {
-            f64::from(SAMPLE_WEIGHT - 1) * session_packets
-        } else {
-            0.0
-        };
+        let sample_packets =
+            cookie.filter(|_| new_kind == Some(CookieKind::Sample)).map_or(0.0, |(_, fields)| {
+                f64::from(SAMPLE_WEIGHTS[usize::from(fields.serial % 2)] - 1) * session_packets
+            });
         self.sources.add_usage(source, seconds, sample_packets);
         let booked_packets =
             sample_packets + if !is_admitted && flags.accepts_wait { session_packets } else { 0.0 };
@@ -591,6 +599,8 @@ impl Gate {
         }
         if !self.controller.has_limit() {
             self.calendar = Calendar::default();
+        } else if self.onset.is_active(now) {
+            self.calendar.clear_slots();
         }
         self.controller.samples.has_tickets = self.calendar.get_longest_wait(now) > 0.0;
         let session_packets = self.get_session_packets();

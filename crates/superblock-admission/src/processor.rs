@@ -8,7 +8,7 @@ use crate::controller::Mean;
 /// The usage is a mean over about this time.
 const USAGE_SECONDS: f64 = 0.3;
 /// The same for the usage while the gate is open, which is also the interval of those samples.
-pub(crate) const BASELINE_SECONDS: f64 = 1.0;
+pub(crate) const BASELINE_SECONDS: f64 = 0.4;
 /// A smaller rise of the usage above the baseline may be noise, or other work has had the cores before.
 const MINIMUM_USAGE_RISE: f64 = 0.2;
 const HIGH_USAGE: f64 = 0.65;

@@ -1,6 +1,11 @@
 //! The controller of nodes that see the usage of their core. At 3 times the capacity, the hellos take 55% of it.
 
-use crate::model::{Model, Scenario};
+use std::time::Duration;
+
+use superblock_admission::{Gate, Traffic};
+use superblock_wire::datagram::CookieKey;
+
+use crate::model::{Model, Scenario, create_source};
 
 fn create_scenario(capacity: f64, loads: &[(f64, f64)], background_usage: f64) -> Scenario {
     Scenario { background_usage: Some(background_usage), ..Scenario::new(capacity, loads) }
@@ -12,7 +17,7 @@ fn compute_mean_ticket_count(model: &Model) -> f64 {
 
 #[test]
 fn a_surge_leaves_idle_time_for_hellos_and_its_drain_leaves_none() {
-    for capacity in [400.0, 2000.0] {
+    for capacity in [200.0, 350.0, 400.0, 2000.0] {
         let model = Model::run(&create_scenario(capacity, &[(20.0, 3.0)], 0.0));
         let end_time = model.get_end_time(0.95);
         let idle_shares = [model.compute_idle_share(3.0, 20.0), model.compute_idle_share(25.0, end_time)];
@@ -49,4 +54,19 @@ fn the_first_hellos_of_a_surge_get_tickets_a_load_report_and_a_short_backlog() {
     // No request can have arrived before 0.15 s.
     assert!(*time < 0.25 && status.backlog_length.is_some_and(|length| length < 100), "{time}: {status:?}");
     assert_eq!(model.statuses.last().unwrap().1.backlog_length, None);
+}
+
+#[test]
+fn a_starved_node_keeps_its_backlog_short_although_it_answers_few_hellos() {
+    let mut gate = Gate::new(CookieKey([0; 16]));
+    let statuses = Vec::from_iter((1..=20).map(|second| {
+        let now = Duration::from_secs(second.into());
+        for (address, source) in (0..30).map(|index| create_source(30 * second + index)) {
+            gate.record_traffic(Traffic::Ungated, 2);
+            gate.answer_hello(now, address, source, None);
+        }
+        gate.sample_cpu_usage(now, || Some(1.0));
+        gate.update_rate(now, Duration::from_secs(1))
+    }));
+    assert!(statuses[5..].iter().all(|status| status.backlog_length == Some(2)), "{statuses:?}");
 }

@@ -120,3 +120,24 @@ pub(crate) async fn accept_connections<F>(
         }
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::fd::AsFd;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_limited_backlog_completes_few_connects_until_it_is_restored() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, descriptor) =
+            (listener.local_addr().unwrap(), listener.as_fd().try_clone_to_owned().unwrap());
+        let count_connects = |timeout| {
+            (0..20).map_while(|_| std::net::TcpStream::connect_timeout(&address, timeout).ok()).count()
+        };
+        limit_backlog(&descriptor, Some(2));
+        assert!(count_connects(Duration::from_millis(200)) < 10);
+        limit_backlog(&descriptor, None);
+        assert_eq!(count_connects(Duration::from_secs(30)), 20);
+    }
+}
