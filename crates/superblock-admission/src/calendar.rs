@@ -34,6 +34,8 @@ pub(crate) enum Queue {
     /// The calls that are under way, of light sources and of others. These two are independent of the rest.
     Continuation,
     HeavyContinuation,
+    /// Due tickets that have been deferred. They fill the time that the other queues leave unbooked.
+    Deferred,
 }
 
 impl Queue {
@@ -49,7 +51,7 @@ impl Queue {
 #[derive(Default)]
 pub(crate) struct Calendar {
     /// By queue.
-    end_times: [f64; 5],
+    end_times: [f64; 6],
     /// The booked packets that are due in each [`SLOT_SECONDS`], from the slot with `first_index` on.
     slots: VecDeque<f64>,
     first_index: u64,
@@ -106,6 +108,10 @@ impl Calendar {
     /// Leaves the present bookings out of the attendance, because their tickets are due at other times.
     pub fn clear_slots(&mut self) {
         self.slots.clear();
+    }
+
+    pub fn clear_attendance(&mut self) {
+        self.attendance = Mean::default();
     }
 
     pub fn record_due_ticket(&mut self, packet_count: f64) {

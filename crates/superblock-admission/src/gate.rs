@@ -62,6 +62,10 @@ const SAMPLE_WAIT: Duration = Duration::from_millis(1);
 /// During a surge, the listener's backlog holds this many connections, and those that the node can serve in [`BACKLOG_SECONDS`].
 const MINIMUM_BACKLOG_LENGTH: u32 = 2;
 const BACKLOG_SECONDS: f64 = 0.03;
+/// The part of the capacity that [`Queue::Deferred`] books after a surge. At the end of the calendar, those phones would wait twice.
+const DEFERRED_SHARE: f64 = 0.15;
+/// The attendance is not measured in this first part of a surge, whose few due tickets say little about the others.
+const UNMEASURED_SECONDS: f64 = 25.0;
 /// The time for which a hello counts as recent.
 const HELLO_WAIT_SECONDS: f64 = 0.3;
 const DEFERRAL_REPORT_SECONDS: f64 = 1.0;
@@ -131,6 +135,8 @@ pub struct Gate {
     onset: Onset,
     /// Whether [`GateStatus::backlog_length`] is set.
     has_surge: bool,
+    /// The time of the last update without that.
+    surge_start_time: f64,
     /// The time of the last sample of the CPU usage.
     usage_time: f64,
     sessions: SessionTable,
@@ -206,6 +212,7 @@ impl Gate {
             calendar: Calendar::default(),
             onset: Onset::default(),
             has_surge: false,
+            surge_start_time: 0.0,
             usage_time: f64::MIN,
             sessions: SessionTable::new(),
             sources: SourceTable::new(),
@@ -442,7 +449,14 @@ impl Gate {
                 _ => false,
             };
             let queue = select_queue(usage, forecast.capacity, is_continuation);
-            let rate = forecast.get_rate(self.calendar.get_wait(queue, seconds));
+            let [wait, deferred_wait] =
+                [queue, Queue::Deferred].map(|queue| self.calendar.get_wait(queue, seconds));
+            let (queue, rate) =
+                if new_kind == Some(CookieKind::Ticket) && self.has_surge && deferred_wait < wait {
+                    (Queue::Deferred, DEFERRED_SHARE * forecast.get_rate(deferred_wait))
+                } else {
+                    (queue, forecast.get_rate(wait))
+                };
             self.calendar.book_packets(queue, seconds, booked_packets, rate)
         });
         if is_admitted {
@@ -631,6 +645,11 @@ impl Gate {
         let has_deferral = now < self.report_end_time || self.onset.is_active(now);
         self.has_surge = self.controller.is_saturated()
             || (self.has_surge && (hello_wait > 0.0 || self.controller.has_queue()));
+        if !self.has_surge {
+            self.surge_start_time = now;
+        } else if now < self.surge_start_time + UNMEASURED_SECONDS {
+            self.calendar.clear_attendance();
+        }
         GateStatus {
             backlog_length: self.controller.get_forecast().filter(|_| self.has_surge).map(|forecast| {
                 MINIMUM_BACKLOG_LENGTH

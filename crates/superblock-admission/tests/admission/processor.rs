@@ -70,3 +70,11 @@ fn a_starved_node_keeps_its_backlog_short_although_it_answers_few_hellos() {
     }));
     assert!(statuses[5..].iter().all(|status| status.backlog_length == Some(2)), "{statuses:?}");
 }
+
+#[test]
+fn few_phones_wait_twice_for_the_whole_queue_if_the_drain_is_slower_than_booked() {
+    let capacities = vec![(0.0, 1000.0), (20.0, 900.0)];
+    let model = Model::run(&Scenario { capacities, ..create_scenario(1000.0, &[(20.0, 3.0)], 0.0) });
+    let (wait, end_time) = (model.get_wait(0.0, 0.99), model.get_end_time(1.0));
+    assert!(wait < end_time - 12.0, "p99 {wait} s, end_time {end_time} s");
+}
