@@ -1,18 +1,27 @@
 //! Tells the errors of the device from those of a peer. A failure without an error is left to the verifier's control requests.
 
-use std::{collections::BTreeSet, io, net::IpAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    net::IpAddr,
+    time::Duration,
+};
 
 use superblock_client_core::sync::{ConnectionFailure, Endpoint};
 use superblock_net::{dial::is_resource_exhaustion, transport::TransportError};
 use superblock_wire::Host;
 
+/// A machine that has had no datagram is unreachable if its denial outlasts this, one window, while its address class is permitted.
+pub(super) const LASTING_DENIAL_DURATION: Duration = Duration::from_secs(4);
+
 /// The machines to which the operating system has accepted a packet. A later denial is the device's failure, as from a
 /// firewall or a lost route. An address class or a carrier that is denied from the start counts as unreachable instead.
 #[derive(Default)]
 pub(super) struct AcceptedTargets {
-    pub(super) datagram_endpoints: BTreeSet<Endpoint>,
-    /// Those of them whose last datagram was a local failure.
-    pub(super) denied_endpoints: BTreeSet<Endpoint>,
+    /// With the clock reading of the last datagram.
+    pub(super) datagram_times: BTreeMap<Endpoint, Duration>,
+    /// The machines whose datagrams have been local failures since that clock reading.
+    pub(super) denial_times: BTreeMap<Endpoint, Duration>,
     /// A connect counts once it has completed, or has ended otherwise than by a denial.
     pub(super) connect_endpoints: BTreeSet<Endpoint>,
 }
@@ -25,7 +34,7 @@ impl AcceptedTargets {
             error.kind(),
             PermissionDenied | NetworkDown | NetworkUnreachable | HostUnreachable | AddrNotAvailable
         );
-        (is_denied && self.datagram_endpoints.contains(&endpoint))
+        (is_denied && self.datagram_times.contains_key(&endpoint))
             || error.kind() == WouldBlock
             || is_resource_exhaustion(error)
     }

@@ -1,11 +1,6 @@
 //! The sockets of one sync, and the actions on them.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    io,
-    net::SocketAddr,
-    task::Context,
-};
+use std::{collections::VecDeque, io, net::SocketAddr, task::Context};
 
 use superblock_chain::Consensus;
 use superblock_client_core::{
@@ -20,7 +15,7 @@ use super::{
     diagnosis::{Contact, ContactLog},
     dial,
     directory::{Directory, Dispatch, LookupResult},
-    failures::{AcceptedTargets, classify_error, classify_host, is_unreachable},
+    failures::{AcceptedTargets, LASTING_DENIAL_DURATION, classify_error, classify_host, is_unreachable},
     proxy_probe::ProxyMonitor,
     routes::{DEFAULT_ROUTE_ADDRESSES, Route, RouteMonitor},
 };
@@ -142,21 +137,22 @@ impl Session {
                 self.datagram_socket =
                     self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
                 self.record_routes(endpoint);
-                let target = self.directory.get_target(endpoint);
+                let (target, now) =
+                    (self.directory.get_target(endpoint), self.environment.clock.get_elapsed_time());
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
                     Some(Ok(())) => {
                         self.datagram_byte_count += datagram.len() as u64;
-                        self.accepted.datagram_endpoints.insert(endpoint);
-                        if self.accepted.denied_endpoints.remove(&endpoint) {
+                        self.accepted.datagram_times.insert(endpoint, now);
+                        if self.accepted.denial_times.remove(&endpoint).is_some() {
                             self.fail_connects(endpoint);
                         }
                     }
                     Some(Err(error))
                         if self.accepted.is_datagram_error_local(endpoint, &error)
-                            || self.is_new_denial(endpoint, &error, &self.accepted.datagram_endpoints)
+                            || self.is_new_denial(endpoint, &error, self.accepted.datagram_times.keys())
                             || self.is_interrupted(endpoint) =>
                     {
-                        self.accepted.denied_endpoints.insert(endpoint);
+                        self.accepted.denial_times.entry(endpoint).or_insert(now);
                         self.events.push_back(Event::Other(Input::UnsentDatagram(endpoint)))
                     }
                     _ => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
@@ -231,19 +227,25 @@ impl Session {
     }
 
     /// Returns whether `error` denies a packet to `endpoint` although the same carrier has reached `accepted_endpoints` of its
-    /// address class. That denial may have begun during the sync. A WebSocket entry shows nothing: a firewall can permit only its port.
-    fn is_new_denial(
+    /// address class. That denial may have begun during the sync, and may soon end, unless it has lasted beside their datagrams.
+    fn is_new_denial<'a>(
         &self,
         endpoint: Endpoint,
         error: &io::Error,
-        accepted_endpoints: &BTreeSet<Endpoint>,
+        mut accepted_endpoints: impl Iterator<Item = &'a Endpoint>,
     ) -> bool {
         let classify_endpoint = |endpoint| classify_host(&self.directory.get_target(endpoint).host);
-        error.kind() == io::ErrorKind::PermissionDenied
-            && accepted_endpoints.iter().any(|other| {
-                self.directory.find_websocket(*other).is_none()
-                    && classify_endpoint(*other) == classify_endpoint(endpoint)
-            })
+        // A firewall can permit only the port of a WebSocket entry.
+        let shares_class = |other: &Endpoint| {
+            self.directory.find_websocket(*other).is_none()
+                && classify_endpoint(*other) == classify_endpoint(endpoint)
+        };
+        let is_lasting = self.accepted.denial_times.get(&endpoint).is_some_and(|start_time| {
+            let mut datagram_times = self.accepted.datagram_times.iter();
+            datagram_times
+                .any(|(other, time)| shares_class(other) && *time >= *start_time + LASTING_DENIAL_DURATION)
+        });
+        error.kind() == io::ErrorKind::PermissionDenied && accepted_endpoints.any(shares_class) && !is_lasting
     }
 
     fn has_answer(&self) -> bool {
@@ -260,7 +262,7 @@ impl Session {
         self.accepted.record_connection_error(endpoint, error)
             || is_proxy_lost
             || self.is_interrupted(endpoint)
-            || self.is_new_denial(endpoint, error, &self.accepted.connect_endpoints)
+            || self.is_new_denial(endpoint, error, self.accepted.connect_endpoints.iter())
     }
 
     pub(super) fn fail_connection(
