@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_client::Client;
+use superblock_client::{Client, Transport};
 use superblock_wire::{Request, datagram::DatagramRequest};
 
 use crate::{
@@ -32,6 +32,30 @@ async fn delisted_staller_blocks_no_call_even_as_its_entry() {
         );
         assert!(listed.expect_peers(1..9).await < Duration::from_millis(300));
         assert_eq!(listed.network.count_connections(), 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn delisted_staller_blocks_no_call_without_udp() {
+    for (transport, round_trip_ms) in
+        [(Transport::Streams, 100), (Transport::Proxy, 100), (Transport::Proxy, 1500)].repeat(16)
+    {
+        let listed = ListedNetwork::new_with_hellos(8);
+        listed.network.set_round_trip(Duration::from_millis(round_trip_ms));
+        listed.publish_list(5, 1..9);
+        let staller = &listed.network.peers[0];
+        staller.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 500, TIP_HEIGHT + 500)));
+        staller.set_behavior(|request| match request {
+            Request::Claim | Request::Details => Reaction::Answer,
+            _ => Reaction::Ignore,
+        });
+        let mut options = listed.network.build_tcp_options();
+        options.sync.transport = transport;
+        let report = listed.network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+        assert!(
+            report.result.is_ok() && report.list_version == 5,
+            "{transport:?}, {round_trip_ms} ms: {report:?}"
+        );
     }
 }
 
