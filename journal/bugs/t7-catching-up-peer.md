@@ -90,5 +90,5 @@ The simulator's altered peers dropped the request's marker, and so looked like o
 Eight nodes were upgraded from a475eb0 in turn, each after 4 s of draining, with about six blocks a second. None of 1,235 syncs refused, and the p99 rose from 0.24 to 0.26 s. With a refresh only every 2 s it was 2.0 s.
 An unready node's claim reply has no stripe.
 
-**Limit.** If the other peers serve exactly the old node's stale tip, its answer equals that of a drained node, and that tip is adopted. It is a block of the honest chain.
-Expected failure: `an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip`.
+**The last case.** If the other peers served exactly the old node's stale tip, its answer equalled that of a drained node, and that tip was adopted.
+Release 0.5 supports only nodes from 0.4.0 on, which mark their claims. So an unmarked one now blocks every winner: `an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip`.

@@ -105,17 +105,6 @@ impl Evidence {
         !self.peers[peer.0].has_heard_network && !self.peers[peer.0].is_delisted
     }
 
-    /// Returns whether `claim` is of a release without known tips, whose node may be downloading a heavier chain than
-    /// `winner`. A drained node is told apart by claiming `winner` itself. A heavier claim is compared like any other.
-    fn may_hide_known_tip(&self, winner: TipIndex, claim: &ClaimRecord) -> bool {
-        let get_work = |tip| self.get_tip(tip).block.work;
-        claim.lacks_known_tips
-            && self.awaits_network_tip(claim.peer)
-            && !self
-                .list_peer_claims(claim.peer)
-                .any(|own| own.tip == winner || get_work(own.tip) > get_work(winner))
-    }
-
     /// Returns the known tips of `claim`. [`KnownTip::UNHEARD`] is among them only until any machine of that peer has
     /// heard the network, and never for a delisted peer: it names no work that could stand.
     pub(crate) fn list_known_tips<'a>(
@@ -130,7 +119,9 @@ impl Evidence {
     /// tips of no more work.
     pub fn list_unbeaten_tips(&self, winner: TipIndex, proof: &Proof) -> Vec<UnbeatenTip> {
         let known_tips = self.list_valid_claims().flat_map(|claim| {
-            let hidden_tip = self.may_hide_known_tip(winner, claim).then_some(&KnownTip::UNHEARD);
+            // A node of a release without known tips may be downloading a heavier chain.
+            let hidden_tip =
+                (claim.lacks_known_tips && self.awaits_network_tip(claim.peer)).then_some(&KnownTip::UNHEARD);
             self.list_known_tips(claim)
                 .map(|known| &known.tip)
                 .chain(hidden_tip)

@@ -328,7 +328,7 @@ fn a_known_tip_is_awaited_and_named_despite_many_machines_or_overload_marks() {
 }
 
 #[test]
-fn an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork() {
+fn an_unready_peer_of_release_0_3_0_prevents_a_lighter_fork() {
     for (height, fork) in [(0, LIGHTER.clone()), (20_000, LIGHTER.clone()), (HONEST_HEIGHT - 3, build_fork(3, 1))] {
         let peer = remove_known_tips(create_catching_up_peer(height, Vec::new()));
         for record in run_both_clients([vec![peer], list_peers(&fork, 7)].concat()) {
@@ -338,11 +338,11 @@ fn an_unready_peer_of_release_0_4_0_prevents_a_lighter_fork() {
 }
 
 #[test]
-fn an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip_only_with_monitors() {
+fn an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip() {
     let (height, stale) = (HONEST_HEIGHT - 500, build_branch(&HONEST, HONEST_HEIGHT - 500, 0, 0));
     let peer = remove_known_tips(create_catching_up_peer(height, vec![announce_tip(&HONEST)]));
     let setup = set_up_new_client([vec![peer], list_peers(&stale, 7)].concat());
-    assert_adopts(&setup.run_sync(), &stale);
+    assert_blocked_by(&setup.run_sync(), [0]);
     let mut setup = setup.with_monitors(&HONEST);
     setup.peers[0] = SimulatedPeer::from_syncing_prover(&stale);
     assert_refuses(&setup.run_sync(), "below_attested_work");
@@ -351,19 +351,19 @@ fn an_unready_peer_without_known_tips_prevents_the_adoption_of_its_own_stale_tip
 }
 
 #[test]
-fn a_drained_peer_without_known_tips_costs_no_time_unless_it_lags() {
+fn a_drained_peer_costs_no_time_unless_it_lags() {
     for (height, time_limit) in [(HONEST_HEIGHT, 1000), (HONEST_HEIGHT - 1, 3000)] {
         let provers = [build_branch(&HONEST, height, 0, 0), HONEST.clone()];
         let [early, late] = provers.map(|prover| SimulatedPeer::from_syncing_prover(&prover));
         let select_peer = move |now| if now < to_duration(1000) { early.clone() } else { late.clone() };
         let select_datagram_peer = select_peer.clone();
-        let peer = remove_known_tips(SimulatedPeer::new(
+        let peer = SimulatedPeer::new(
             move |context| {
                 let mut responders = [Duration::ZERO, Duration::MAX].map(|now| (select_peer(now).accept_connection)(context));
                 Box::new(move |context, request| responders[usize::from(context.now >= to_duration(1000))](context, request))
             },
             move |context, datagram| (select_datagram_peer(context.now).answer_datagram)(context, datagram),
-        ));
+        );
         for record in run_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()) {
             assert_adopts_honest_tip(&record);
             assert_ends_within(&record, time_limit);

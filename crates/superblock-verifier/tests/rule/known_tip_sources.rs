@@ -198,17 +198,14 @@ fn send_claim_without_known_tips(driver: &mut Driver, chain: &Chain) {
 }
 
 #[test]
-fn an_unready_claim_without_known_tips_blocks_a_winner_that_its_peer_has_not_reached() {
-    let sibling = build_fork(TIP_HEIGHT - 1, 1);
-    assert_eq!(sibling.tip().work, build_honest(TIP_HEIGHT).tip().work);
-    for (later_chain, is_blocked) in
-        [(sibling, true), (build_honest(TIP_HEIGHT), false), (build_honest(TIP_HEIGHT + 1), false)]
+fn an_unready_claim_without_known_tips_blocks_every_winner() {
+    for later_chain in [build_fork(TIP_HEIGHT - 1, 1), build_honest(TIP_HEIGHT), build_honest(TIP_HEIGHT + 1)]
     {
         let (mut driver, winner) = start_sync(1);
         send_claim_without_known_tips(&mut driver, &build_honest(CLAIMED_HEIGHT));
         assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, 0)]);
         send_claim_without_known_tips(&mut driver, &later_chain);
-        assert_eq!(!list_unbeaten_tips(&driver, &winner).is_empty(), is_blocked);
+        assert_eq!(list_unbeaten_tips(&driver, &winner), [(1, 0); 2]);
     }
 }
 
