@@ -12,4 +12,5 @@ Found by a model that tested the wallet and wrote none of it. Case: `own_outage_
 
 **Test.** `a_local_failure_after_the_claims_names_no_peer`.
 
-**Still open.** In a recorded check of bc8b980, one call without a route during an overload named an honest peer, of 456 checks. So does an outage that reports no error: `a_silent_outage_after_the_claims_names_no_peer` is an expected failure. [T43](t43-own-requests-fill-the-uplink.md) has a failed attempt.
+**Silent outages.** The [window rule](../window-rule.md) closed those. One that ended just before the deadline still named a distant honest peer,
+so a sync also needs that evidence if no blocker has kept a request open for 5 s, or for less with a short timeout.

@@ -54,6 +54,6 @@ pub use standing_claims::StandingClaim;
 pub use tip::Tip;
 pub use verifier::Verifier;
 pub use window::{
-    ATTEMPT_DATAGRAM_COUNT, CLOCK_POLL_INTERVAL, Carrier, ConnectionFailure, Endpoint, LinkClock, RequestId,
-    SUSPENSION_THRESHOLD, SendStamp, TimeLimit, Timeouts,
+    ATTEMPT_DATAGRAM_COUNT, CLOCK_POLL_INTERVAL, Carrier, ConnectionFailure, DueControl, Endpoint, LinkClock,
+    RequestId, SUSPENSION_THRESHOLD, SendStamp, TimeLimit, Timeouts,
 };

@@ -285,6 +285,28 @@ fn a_peer_with_the_attested_tip_is_not_named_for_its_ticket() {
 }
 
 #[test]
+fn slow_honest_peers_are_not_named_beside_hostile_entries_with_tickets() {
+    let mut failures = Vec::new();
+    for (wait, round_trip) in
+        [400, 3000, 20_000, 900_000].into_iter().flat_map(|wait| [(wait, 800), (wait, 1500)])
+    {
+        let hostile = SimulatedPeer::from_queue(&HONEST, move |_, _| to_duration(wait));
+        let honest =
+            SimulatedPeer { round_trip: to_duration(round_trip), ..SimulatedPeer::from_prover(&HONEST) };
+        for deadline in [10_000, 45_000] {
+            let records = run_syncs(mix_peers(&hostile, &honest), 40, |setup| {
+                shuffle_peers(setup);
+                setup.options.deadline = to_duration(deadline);
+            });
+            let reasons = records.into_iter().filter_map(|record| record.outcome.result.err());
+            let named = reasons.filter(|reason| matches!(reason, UndecidedReason::SilentHigherClaim { .. }));
+            failures.extend(named.map(|reason| (wait, round_trip, deadline, reason)));
+        }
+    }
+    assert_eq!(failures, [], "(wait, round_trip, deadline, reason)");
+}
+
+#[test]
 fn monitors_let_a_sync_name_a_staller_behind_tickets_on_a_busy_network() {
     let false_claim = build_false_claim(&HONEST, 3000, 2.0);
     let staller = SimulatedPeer::from_queue(&false_claim, |_, _| Duration::from_secs(900));

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use superblock_client_core::sync::UndecidedReason;
 use superblock_simulator::{DatagramService, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
     adversary::{Action, RelayFault},
@@ -224,4 +225,162 @@ fn a_late_attempt_does_not_shorten_the_wait_for_an_overloaded_honest_peer() {
             "seed {seed}"
         );
     }
+}
+
+#[test]
+fn a_slow_uplink_causes_no_lighter_tip_if_one_hostile_peer_reports_a_load() {
+    let stallers = Vec::from_iter(
+        (0..11).map(|index| stop_after_claim(&build_false_claim(&HONEST, 3000 + 100 * index, 2.0))),
+    );
+    let lists = [
+        [stallers, list_peers(&LIGHTER, 20)].concat(),
+        [list_peers(&LIGHTER, 5), list_silent_peers(14), list_peers(&LIGHTER, 12)].concat(),
+        [list_peers(&LIGHTER, 5), list_silent_peers(8), list_peers(&LIGHTER, 10)].concat(),
+    ];
+    let (stored, mut failures) = (build_stored_chain(&LIGHTER), Vec::new());
+    for (index, hostile) in lists.iter().enumerate() {
+        for link_bits_per_second in [16_000, 32_000] {
+            for (round_trip_ms, datagrams) in [100, 1200].into_iter().flat_map(|milliseconds| {
+                [DatagramService::Answered, DatagramService::Dropped].map(|service| (milliseconds, service))
+            }) {
+                for busy_count in [0, 1] {
+                    let mut peers = hostile.clone();
+                    peers.iter_mut().for_each(|peer| peer.relay_fault = RelayFault::OmitOtherTips);
+                    peers[..busy_count].iter_mut().for_each(|peer| *peer = peer.clone().add_overload_marks());
+                    let round_trip = to_duration(round_trip_ms);
+                    peers.push(SimulatedPeer {
+                        round_trip,
+                        datagrams,
+                        ..SimulatedPeer::from_prover(&HONEST)
+                    });
+                    let setup = SyncSetup {
+                        link_bits_per_second,
+                        stored: Some(stored.clone()),
+                        ..create_setup(&HONEST, peers)
+                    };
+                    let record = setup.run_sync();
+                    let is_asked = record.peers[hostile.len()].datagrams.len()
+                        + record.peers[hostile.len()].connection_count
+                        > 0;
+                    if is_asked && record.outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip()) {
+                        failures.push((index, link_bits_per_second, round_trip_ms, datagrams, busy_count));
+                    }
+                }
+            }
+        }
+    }
+    assert_eq!(failures, [], "(list index, link_bits_per_second, round_trip_ms, datagrams, busy_count)");
+}
+
+#[test]
+fn a_queue_in_the_uplink_lets_no_lighter_fork_win_if_one_hostile_peer_reports_a_load() {
+    let (mut failures, mut count) = (Vec::new(), 0);
+    for (is_queued, blocks_udp) in [(false, false), (false, true), (true, false), (true, true)] {
+        for start in [150, 500, 1000] {
+            for duration in [1700, 2300, 2700, 3200, 3800, 5000, 8000] {
+                let mut setup =
+                    set_up_outage(to_duration(start)..to_duration(start + duration), is_queued, blocks_udp);
+                setup.peers[0] = setup.peers[0].clone().add_overload_marks();
+                count += 1;
+                if setup.run_sync().outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip()) {
+                    failures.push((is_queued, blocks_udp, start, duration));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, [], "of {count}: (is_queued, blocks_udp, start, duration)");
+}
+
+#[test]
+fn an_outage_causes_no_lighter_tip_and_names_no_peer_if_hostile_peers_report_a_load() {
+    let mut failures = Vec::new();
+    for (busy_count, blocks_udp) in [(1, false), (1, true), (7, false), (7, true)] {
+        for start in [150, 500, 1000, 2000, 3000, 4500] {
+            for duration in [1100, 2300, 2700, 3200, 5000, 15_000, 28_000, 60_000] {
+                let mut setup =
+                    set_up_outage(to_duration(start)..to_duration(start + duration), false, blocks_udp);
+                setup.peers[..busy_count]
+                    .iter_mut()
+                    .for_each(|peer| *peer = peer.clone().add_overload_marks());
+                let result = setup.run_sync().outcome.result.map(|chain| chain.tip() == HONEST.tip());
+                if matches!(result, Ok(false) | Err(UndecidedReason::SilentHigherClaim { .. })) {
+                    failures.push((busy_count, blocks_udp, start, duration, result));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, [], "(busy_count, blocks_udp, start, duration, is_honest_tip)");
+}
+
+/// The hostile peers are silent until the sync pauses, and for some seconds more.
+#[test]
+fn a_pause_does_not_shorten_the_wait_for_an_overloaded_honest_peer() {
+    let honest = SimulatedPeer {
+        response_delay: to_duration(9000),
+        datagrams: DatagramService::Dropped,
+        ..SimulatedPeer::from_prover(&HONEST)
+    };
+    for (seed, end) in (0..).zip((4000..12_000).step_by(500)) {
+        let hostile = SimulatedPeer::from_prover(&LIGHTER).add_overload_marks();
+        let hostile = hostile.add_partition(to_duration(1500)..to_duration(end));
+        let setup = SyncSetup::new(&HONEST, [vec![honest.clone()], vec![hostile; 7]].concat());
+        let result = SyncSetup { seed, ..setup.with_supporter_count(None) }.run_sync().outcome.result;
+        assert_ne!(result.map(|chain| chain.tip()), Ok(LIGHTER.tip()), "a pause until {end} ms");
+    }
+}
+
+/// Returns a sync with a dead peer whose other peers are busy.
+fn set_up_loaded_sync(mut busy_peers: Vec<SimulatedPeer>, seed: u64) -> SyncSetup {
+    busy_peers.iter_mut().for_each(|peer| *peer = peer.clone().add_overload_marks());
+    busy_peers.insert(7, SimulatedPeer::new_silent());
+    let mut setup = SyncSetup { seed, ..SyncSetup::new(&HONEST, busy_peers).with_supporter_count(None) };
+    setup.options.has_used_datagrams = true;
+    setup
+}
+
+#[test]
+fn a_dead_peer_costs_three_control_requests_on_a_loaded_network() {
+    for seed in 0..20 {
+        let record = set_up_loaded_sync(list_peers(&HONEST, 7), seed).run_sync();
+        assert_adopts_honest_tip(&record);
+        let datagrams = record.peers[..7].iter().flat_map(|peer| &peer.datagrams);
+        let claims = datagrams.filter(|(_, request)| matches!(request, DatagramRequest::Claim { .. }));
+        assert_eq!(claims.count(), 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn distant_peers_keep_no_sync_paused() {
+    for (seed, has_near_peer) in (0..20).zip([false, true].into_iter().cycle()) {
+        let near = SimulatedPeer::from_prover(&HONEST).add_overload_marks();
+        let distant = SimulatedPeer { round_trip: to_duration(400), ..SimulatedPeer::from_prover(&HONEST) };
+        let mut setup = set_up_loaded_sync(vec![distant; 7], seed);
+        match has_near_peer {
+            true => setup.peers[0] = near,
+            false => setup.entries.push(near),
+        }
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 35_000);
+    }
+}
+
+#[test]
+fn a_queue_lets_no_lighter_fork_win_against_a_distant_peer_with_one_carrier() {
+    let mut failures = Vec::new();
+    for (round_trip, datagrams) in [1600, 2500]
+        .into_iter()
+        .flat_map(|time| [(time, DatagramService::Answered), (time, DatagramService::Dropped)])
+    {
+        for (start, duration) in
+            (500..5000).step_by(500).flat_map(|start| [2100, 2700, 3800].map(|duration| (start, duration)))
+        {
+            let mut setup = set_up_outage(to_duration(start)..to_duration(start + duration), true, false);
+            (setup.peers[7].round_trip, setup.peers[7].datagrams) = (to_duration(round_trip), datagrams);
+            if setup.run_sync().outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip()) {
+                failures.push((round_trip, datagrams, start, duration));
+            }
+        }
+    }
+    assert_eq!(failures, [], "(round_trip, datagrams, start, duration)");
 }

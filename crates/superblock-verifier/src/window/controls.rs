@@ -25,6 +25,28 @@ pub struct SendStamp {
     pub(super) time: Duration,
 }
 
+/// The control request that one timer needs next. All times are link times.
+#[derive(Clone, Copy, Debug)]
+pub struct DueControl {
+    /// Whether its timeout can permit an adoption. If not, it only names a peer as stalled.
+    pub permits_adoption: bool,
+    /// Whether none has been answered since the start of the attempt.
+    pub is_first: bool,
+    /// A later first or last one delays the timeout.
+    pub due_time: Duration,
+    /// One by this time can be repeated twice before `deadline`.
+    pub periodic_time: Duration,
+    /// Unless one by this time is answered, the timer starts again.
+    pub deadline: Duration,
+}
+
+impl DueControl {
+    /// Returns the latest time that delays no timeout, and leaves time for repeats.
+    pub fn get_send_time(&self) -> Duration {
+        self.due_time.min(self.periodic_time)
+    }
+}
+
 /// What the control requests of one timer must meet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ControlLimits {
@@ -43,7 +65,7 @@ pub(super) struct ControlLimits {
 pub(super) struct ControlSeries {
     /// The last of them, or the start of the attempt.
     last_stamp: SendStamp,
-    /// The times of the first answer since the link has last stalled, and of the last answer.
+    /// The times of the first and the last answer. A stall of the link postpones the first.
     answer_times: Option<(Duration, Duration)>,
 }
 
@@ -58,23 +80,29 @@ impl ControlSeries {
     }
 
     /// Adds the answer at `now` to the transmission with `stamp`. Returns false if packets may have been lost in an outage.
+    /// `has_connected` is whether the timer's machine has completed a connect.
     pub(super) fn add_answer(
         &mut self,
         carrier: Carrier,
         stamp: SendStamp,
         now: Duration,
+        has_connected: bool,
         limits: ControlLimits,
     ) -> bool {
         if stamp.sequence_number < self.last_stamp.sequence_number || stamp.time < self.last_stamp.time {
             return true;
         }
         let (first_time, last_time) = self.answer_times.unwrap_or((now, now));
-        let (has_gap, is_delayed) =
-            (self.has_gap_before(stamp, limits), now.saturating_sub(last_time) > limits.longest_gap);
-        (self.last_stamp, self.answer_times) =
-            (stamp, Some((if is_delayed { now } else { first_time }, now)));
+        let (has_gap, excess_delay) = (
+            self.has_gap_before(stamp, limits),
+            now.saturating_sub(last_time).saturating_sub(limits.longest_gap),
+        );
+        // The attempt had left before the first answer, so a later queue holds only its reply, or the request that follows a connect.
+        let first_time =
+            if has_connected && !excess_delay.is_zero() { now } else { first_time + excess_delay };
+        (self.last_stamp, self.answer_times) = (stamp, Some((first_time, now)));
         // A delayed datagram has waited in a queue, but a connection also hides a loss as a delay.
-        !has_gap && (!is_delayed || carrier == Carrier::Datagram)
+        !has_gap && (excess_delay.is_zero() || carrier == Carrier::Datagram)
     }
 
     /// Returns the earliest time of the timeout. It counts from the time by which the attempt has left the uplink.
@@ -85,19 +113,22 @@ impl ControlSeries {
         start_time.saturating_add(limits.duration)
     }
 
-    /// Returns the latest time for the next control request that does not delay a timeout at `expiry_time`, or `None` if the replies
-    /// that were due by then have passed the link. The first is not due before `late_time`, when the request's own answer is overdue.
-    pub(super) fn find_due_time(
+    /// Returns the next control request for a timeout at `expiry_time`, or `None` if the replies that were due by then have passed
+    /// the link. The first is not due before `late_time`, when the request's own answer is overdue.
+    pub(super) fn find_due_control(
         &self,
         expiry_time: Duration,
         late_time: Duration,
+        permits_adoption: bool,
         limits: ControlLimits,
-    ) -> Option<Duration> {
-        let time = match self.answer_times.is_some() {
-            true => Some(expiry_time.saturating_sub(limits.round_trip))
-                .filter(|time| *time > self.last_stamp.time)?,
-            false => expiry_time.saturating_sub(limits.duration.max(limits.round_trip)).max(late_time),
+    ) -> Option<DueControl> {
+        let (is_first, last_time) = (self.answer_times.is_none(), self.last_stamp.time);
+        let due_time = match is_first {
+            true => expiry_time.saturating_sub(limits.duration.max(limits.round_trip)).max(late_time),
+            false => Some(expiry_time.saturating_sub(limits.round_trip)).filter(|time| *time > last_time)?,
         };
-        Some(time.min(self.last_stamp.time.saturating_add(limits.interval)))
+        let [periodic_time, deadline] =
+            [limits.interval, limits.longest_gap].map(|duration| last_time.saturating_add(duration));
+        Some(DueControl { permits_adoption, is_first, due_time, periodic_time, deadline })
     }
 }

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, time::Duration};
 use self::controls::{ControlLimits, ControlSeries, JITTER_TOLERANCE};
 pub use self::{
     clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD},
-    controls::{Carrier, SendStamp},
+    controls::{Carrier, DueControl, SendStamp},
 };
 
 /// The datagrams of a full attempt.
@@ -98,8 +98,6 @@ struct Timer {
     control_carrier: Option<Carrier>,
     /// Whether its timeout can permit an adoption. If not, one control request at its end suffices.
     permits_adoption: bool,
-    /// Whether the nodes have reported a load during it, so that its control requests are rarer.
-    has_met_load: bool,
     /// Whether UDP applied when it was opened.
     accepts_datagram_controls: bool,
     /// The time at which it would have expired, once the answer to its last control request is late.
@@ -129,7 +127,8 @@ impl Timer {
     }
 
     fn discard_attempt(&mut self) {
-        (self.counted_duration, self.controls, self.completed_at) = (Duration::ZERO, None, None);
+        (self.counted_duration, self.controls) = (Duration::ZERO, None);
+        (self.attempted_at, self.completed_at) = (None, None);
     }
 }
 
@@ -240,7 +239,6 @@ impl Timeouts {
             has_expired: false,
             control_carrier: None,
             permits_adoption: false,
-            has_met_load: false,
             accepts_datagram_controls: uses_datagrams,
             completed_at: None,
             controls: None,
@@ -278,12 +276,6 @@ impl Timeouts {
             .values_mut()
             .filter(|timer| !timer.permits_adoption)
             .for_each(|timer| timer.control_carrier = None);
-    }
-
-    /// Records that the nodes report a load. The open requests then need a control request only near their end, because
-    /// more of them make an overloaded network collapse. See `journal/window-rule.md`.
-    pub fn record_load(&mut self) {
-        self.timers.values_mut().for_each(|timer| timer.has_met_load = true);
     }
 
     /// Records whether any peer could answer a control request. Returns whether that is new: the timeouts until then count for no adoption.
@@ -342,7 +334,9 @@ impl Timeouts {
             else {
                 continue;
             };
-            if controls.add_answer(carrier, stamp, now, limits) {
+            let has_connected =
+                self.machines.get(&timer.endpoint).is_some_and(|machine| machine.connected_at.is_some());
+            if controls.add_answer(carrier, stamp, now, has_connected, limits) {
                 timer
                     .completed_at
                     .take_if(|time| timer.permits_adoption && *time < controls.find_earliest_expiry(limits));
@@ -356,28 +350,30 @@ impl Timeouts {
         outage_ids
     }
 
-    /// Returns the time at which the full attempts that take their controls by `carrier` need the next one.
-    pub fn find_control_time(&self, carrier: Carrier) -> Option<Duration> {
-        let timers = self.timers.iter().filter(|(_, timer)| {
+    /// Returns the control request that each full attempt needs next, if it takes them by `carrier`.
+    pub fn list_due_controls(&self, carrier: Carrier) -> impl Iterator<Item = DueControl> {
+        let timers = self.timers.iter().filter(move |(_, timer)| {
             self.awaits_controls
                 && timer.control_carrier == Some(carrier)
                 && timer.is_attempted_until(self.clock.now().saturating_sub(RETRY_TOLERANCE))
         });
-        timers.filter_map(|(id, timer)| self.find_control_due_time(timer, self.estimate_expiry(*id)?)).min()
+        timers.filter_map(|(id, timer)| self.find_due_control(timer, self.estimate_expiry(*id)?))
     }
 
     /// Returns whether an outage has restarted a timer, or a control request has been due for longer than a window.
     pub fn has_unconfirmed_link(&self) -> bool {
-        let mut times = [Carrier::Datagram, Carrier::Stream]
+        let mut controls = [Carrier::Datagram, Carrier::Stream]
             .into_iter()
-            .filter_map(|carrier| self.find_control_time(carrier));
-        self.has_had_outage || times.any(|time| self.clock.now().saturating_sub(time) > self.claim_timeout)
+            .flat_map(|carrier| self.list_due_controls(carrier));
+        self.has_had_outage
+            || controls
+                .any(|control| self.clock.now().saturating_sub(control.get_send_time()) > self.claim_timeout)
     }
 
-    fn find_control_due_time(&self, timer: &Timer, expiry_time: Duration) -> Option<Duration> {
+    fn find_due_control(&self, timer: &Timer, expiry_time: Duration) -> Option<DueControl> {
         let limits = self.get_timer_limits(timer);
         let late_time = timer.first_sent_at?.saturating_add((limits.interval / 2).max(3 * limits.round_trip));
-        timer.controls?.find_due_time(expiry_time, late_time, limits)
+        timer.controls?.find_due_control(expiry_time, late_time, timer.permits_adoption, limits)
     }
 
     /// Returns whether `id` is neither answered nor cancelled. An expired request stays open.
@@ -470,9 +466,9 @@ impl Timeouts {
 
     /// Gives `id` all the time of a request that is first sent now.
     pub fn restart_request(&mut self, id: RequestId) {
-        self.timers.entry(id).and_modify(|timer| {
-            (timer.first_sent_at, timer.restarted_duration, timer.attempted_at) = (None, None, None)
-        });
+        self.timers
+            .entry(id)
+            .and_modify(|timer| (timer.first_sent_at, timer.restarted_duration) = (None, None));
         self.record_unsent_request(id);
     }
 
@@ -614,11 +610,6 @@ impl Timeouts {
         } else {
             (window, Duration::ZERO)
         };
-        if timer.has_met_load && timer.permits_adoption {
-            let (longest_gap, lead_time) = (duration.saturating_add(round_trip), claim_timeout / 20 * 3);
-            let (round_trip, interval) = (round_trip + lead_time, duration.saturating_sub(lead_time));
-            return ControlLimits { round_trip, interval, longest_gap, duration: Duration::ZERO };
-        }
         let longest_gap = interval.saturating_add(claim_timeout / 10 + 2 * round_trip);
         ControlLimits { round_trip, interval: interval.saturating_add(round_trip / 2), longest_gap, duration }
     }
@@ -633,7 +624,7 @@ impl Timeouts {
         let (timer, time) = (&self.timers[&id], self.estimate_expiry(id)?);
         let is_confirmed = !self.awaits_controls
             || timer.control_carrier.is_none()
-            || (timer.controls.is_some() && self.find_control_due_time(timer, time).is_none());
+            || (timer.controls.is_some() && self.find_due_control(timer, time).is_none());
         (timer.is_attempted_until(time) && (is_confirmed || time > self.clock.now())).then_some(time)
     }
 

@@ -55,7 +55,9 @@ fn is_closed_at(driver: &mut Driver, time: u64) -> bool {
 }
 
 fn find_control_times(driver: &Driver) -> [Option<u128>; 2] {
-    [Datagram, Stream].map(|carrier| Some(driver.verifier.timeouts().find_control_time(carrier)?.as_millis()))
+    let list_controls = |carrier| driver.verifier.timeouts().list_due_controls(carrier);
+    [Datagram, Stream]
+        .map(|carrier| list_controls(carrier).map(|control| control.get_send_time().as_millis()).min())
 }
 
 fn estimate_expiry(driver: &Driver, id: RequestId) -> Option<u128> {
@@ -170,10 +172,19 @@ fn a_stalled_link_extends_a_window_and_replaces_it_if_the_control_came_on_a_conn
         (Stream, 1721, true, 5721),
     ] {
         let (mut driver, id) = start_window(Datagram, carrier == Datagram);
+        driver.verifier.timeouts_mut().record_connect(id);
         answer_controls(&mut driver, carrier, &[0]);
         assert_eq!(answer_control(&mut driver, carrier, 1000, answer_time) == [id], is_restarted);
         assert_eq!(estimate_expiry(&driver, id), Some(expected), "{carrier:?} at {answer_time}");
     }
+}
+
+#[test]
+fn before_a_connect_a_queue_extends_a_window_by_its_time_beyond_the_longest_gap() {
+    let (mut driver, id) = start_window(Datagram, true);
+    answer_controls(&mut driver, Datagram, &[0]);
+    assert_eq!(answer_control(&mut driver, Datagram, 1000, 3721), []);
+    assert_eq!(estimate_expiry(&driver, id), Some(5341));
 }
 
 #[test]
@@ -338,13 +349,18 @@ fn an_ended_attempt_continues_if_it_may_have_left_the_uplink_late() {
 }
 
 #[test]
-fn on_a_loaded_network_one_control_request_near_the_end_closes_a_window() {
-    for (time, is_restarted) in [(3340, false), (3460, false), (3461, true)] {
+fn a_control_request_by_its_deadline_continues_the_window() {
+    for (time, is_restarted) in [(2320, false), (2321, true)] {
         let (mut driver, id) = start_window(Datagram, true);
-        driver.verifier.timeouts_mut().record_load();
-        assert_eq!(find_control_times(&driver), [Some(2800), None]);
+        let summarize_control = |driver: &Driver| {
+            let control = driver.verifier.timeouts().list_due_controls(Datagram).next().unwrap();
+            let times = [control.due_time, control.periodic_time, control.deadline];
+            (control.is_first, times.map(|time| time.as_millis()))
+        };
+        assert_eq!(summarize_control(&driver), (true, [615, 1230, 1720]));
+        answer_controls(&mut driver, Datagram, &[600]);
+        assert_eq!(summarize_control(&driver), (false, [3940, 1830, 2320]));
         assert_eq!(answer_control(&mut driver, Datagram, time, time) == [id], is_restarted);
-        assert_eq!(is_closed_at(&mut driver, 4000), !is_restarted);
     }
 }
 

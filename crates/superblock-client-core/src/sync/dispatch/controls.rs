@@ -34,20 +34,29 @@ pub(super) struct Controls {
 }
 
 impl Controls {
-    /// Sends the control requests that are due. Returns the time at which more are.
-    pub(super) fn send_requests(&mut self, state: &mut SyncState) -> Duration {
+    /// Sends the control requests that are due, with `has_checks` only those over Noise. Returns the time at which more are.
+    ///
+    /// On a loaded network, a timeout that permits no adoption gets none unless a slow tip `is_blocking` another.
+    pub(super) fn send_requests(
+        &mut self,
+        state: &mut SyncState,
+        has_checks: bool,
+        is_blocking: bool,
+    ) -> Duration {
         self.remove_ended_requests(state);
         self.test_flood(state);
         let is_loaded = state.table.machines().values().any(|machine| machine.is_busy);
-        if is_loaded {
-            state.verifier.timeouts_mut().record_load();
-        }
-        if state.reaches_only_websockets() || is_loaded {
+        if state.reaches_only_websockets() {
             state.verifier.timeouts_mut().waive_controls();
         }
         let (timeouts, now) = (state.verifier.timeouts(), state.now());
-        let [datagram_time, stream_time] = [Carrier::Datagram, Carrier::Stream]
-            .map(|carrier| timeouts.find_control_time(carrier).unwrap_or(Duration::MAX));
+        let [datagram_time, stream_time] = [Carrier::Datagram, Carrier::Stream].map(|carrier| {
+            let controls = timeouts
+                .list_due_controls(carrier)
+                .filter(|control| control.permits_adoption || is_blocking || !state.may_be_loaded());
+            controls.map(|control| control.get_send_time()).min().unwrap_or(Duration::MAX)
+        });
+        let datagram_time = if has_checks { Duration::MAX } else { datagram_time };
         let due_time = datagram_time.min(stream_time);
         if now < due_time {
             (self.step_count, self.next_step_time, self.is_lagging) = (0, Duration::ZERO, false);
@@ -127,7 +136,7 @@ impl Controls {
 
 /// Returns the machines of the unrefuted peers that have answered. Those with the most common tip come first, because another
 /// can answer with one more false claim. One that has changed its claim twice is left out if possible.
-fn list_machines(state: &SyncState, carrier: Carrier) -> Vec<Endpoint> {
+pub(super) fn list_machines(state: &SyncState, carrier: Carrier) -> Vec<Endpoint> {
     let evidence = state.evidence();
     let peers = evidence.list_drawn_peers().filter(|(index, peer)| {
         peer.has_answered()

@@ -6,7 +6,7 @@
 //! | `attestations`, `prefetch` | what the entry is asked before the draw |
 //! | `claims`, `relays`, `rounds`, `updates` | which machines get the plan's requests |
 //! | `controls` | whether silence is the fault of the client's link |
-//! | `backoff` | when a sync stops adding to an overload |
+//! | `backoff` | the same on a loaded network, and when a sync stops adding to that load |
 //! | `complaints`, `report` | what the monitors and the caller learn about the peers |
 //!
 //! The table, the tickets and the scheduler are private to this module. The planner sees only what is `pub(in crate::sync)`.
@@ -160,7 +160,7 @@ impl Dispatcher {
 
     /// Sends the control requests that are due, without a step. Returns the time at which more are.
     pub(super) fn send_controls(&mut self, state: &mut SyncState) -> Duration {
-        self.controls.send_requests(state)
+        self.controls.send_requests(state, false, true)
     }
 
     /// Returns a new plan, and opens its requests.
@@ -212,7 +212,8 @@ impl Dispatcher {
             state.entries.cancel_hellos(&mut (&mut state.table, &mut state.verifier));
         }
         claims::send_claim_requests(state, &mut self.scheduler, &claim_needs);
-        let control_time = self.controls.send_requests(state);
+        let has_checks = self.backoff.send_due_check(state, &mut self.scheduler);
+        let control_time = self.controls.send_requests(state, has_checks, plan.blocker.is_some());
         self.scheduler
             .wake_at(control_time.min(state.find_next_change()).min(claims::find_refresh_time(state, plan)));
     }
@@ -234,7 +235,7 @@ impl Dispatcher {
         }
         let result = policy.run_step(state, &mut self.scheduler, build_plan);
         if result.is_none() && !policy.draw_mistake() {
-            self.scheduler.wake_at(self.controls.send_requests(state));
+            self.scheduler.wake_at(self.controls.send_requests(state, false, true));
         }
         result
     }

@@ -159,19 +159,26 @@ pub(super) fn build_outcome(
 impl SyncState {
     /// Returns the reason for a sync whose time or budget has run out.
     ///
-    /// With load, a local failure, an outage or no budget, requests may not have arrived, so a slow peer may be honest. It then names only the
+    /// With load, a local failure, an outage, no budget or only recent requests, a slow peer may be honest. It then names only the
     /// peers that have timed out, have failed as many connects as in a timeout, have given only tickets, or have named a known tip.
     pub(in crate::sync) fn explain_deadline(&self, plan: &Plan) -> UndecidedReason {
         let (mut reason, evidence) =
             (plan.explain_deadline(self.evidence(), self.clock().elapsed()), self.evidence());
-        let has_held_requests = self.is_loaded
+        let UndecidedReason::SilentHigherClaim { peers, .. } = &mut reason else { return reason };
+        let timeout = evidence.policy().request_timeout;
+        let minimum_delay = timeout.min(self.options.deadline.saturating_sub(timeout) / 4);
+        let mut machines = peers
+            .iter()
+            .flat_map(|peer| self.list_machines(PeerIndex(*peer)))
+            .map(|endpoint| self.get_machine(endpoint));
+        let has_held_requests = machines.all(|machine| machine.longest_delay < minimum_delay)
+            || self.is_loaded
             || self.table.is_over_budget()
             || self.table.has_local_failure()
             || self.verifier.timeouts().has_unconfirmed_link();
-        let (UndecidedReason::SilentHigherClaim { peers, .. }, true) = (&mut reason, has_held_requests)
-        else {
+        if !has_held_requests {
             return reason;
-        };
+        }
         peers.retain(|&index| {
             let (peer, entries) = (PeerIndex(index), self.table.entries().values());
             let failure_counts =
