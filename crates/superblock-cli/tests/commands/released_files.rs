@@ -15,7 +15,7 @@ use superblock_wire::NetworkFile;
 
 use crate::support::{Process, Workspace, copy_directory, fetch_body, fetch_tip, wait_until};
 
-const VERSIONS: [&str; 3] = ["0.2.0", "0.3.0", "0.4.0"];
+const VERSIONS: [&str; 4] = ["0.2.0", "0.3.0", "0.4.0", "0.5.0"];
 /// The version of the signed list of release 0.3.0.
 const LIST_VERSION: u64 = 1_799_430_424_209;
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -83,9 +83,12 @@ fn node_keeps_its_key_and_chain_and_serves_the_released_proof() {
 fn a_released_directory_restores_with_and_without_a_new_backup() {
     for fixture in VERSIONS.map(Fixture::copy_release) {
         let Fixture { workspace, expected } = &fixture;
-        workspace.run_command("backup --data-directory data --output-directory backup", 0);
+        workspace.run_command("backup --data-directory data --output-directory new", 0);
         fs::rename(workspace.get_path("data"), workspace.get_path("copy")).unwrap();
-        for name in ["backup", "copy"] {
+        // Since release 0.5.0, a fixture has a backup of its own.
+        for name in
+            ["new", "copy"].into_iter().chain(workspace.get_path("backup").exists().then_some("backup"))
+        {
             workspace.run_command(&format!("restore --backup-directory {name} --data-directory data"), 0);
             let (process, node) = fixture.start_ready_node();
             assert!(node["peer"].as_str().unwrap().starts_with(expected["keys"].as_str().unwrap()), "{node}");
