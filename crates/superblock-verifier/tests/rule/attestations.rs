@@ -288,6 +288,15 @@ fn delisted_peers_do_not_raise_the_limit_on_exclusions() {
 }
 
 #[test]
+fn marks_exclude_nobody_if_every_peer_is_delisted() {
+    let mut driver = create_honest_driver(2, 1);
+    (0..2).for_each(|index| driver.verifier.mark_delisted(PeerIndex(index)));
+    add_attestations(&mut driver, 0..1, &build_marks(0..2, 0..0));
+    driver.verifier.exclude_marked_peers();
+    assert_eq!((list_excluded_peers(&driver), driver.evidence().policy().peer_count), (vec![], 8));
+}
+
+#[test]
 fn a_list_with_monitors_has_no_quorum_and_skips_no_peer() {
     for (monitor_count, expected) in [(0, true), (1, false)] {
         let driver =
