@@ -11,15 +11,15 @@ Each entry records one decision with its options, measurements and wrong guesses
    [monitors](monitors.md), [monitor-marks](monitor-marks.md) and [one-evidence](one-evidence.md) close what silence and late claims left open.
    [window-rule](window-rule.md) says when silence counts.
 3. **How claims travel.** [transport](transport.md), [datagram-claims](datagram-claims.md), [relayed-claims](relayed-claims.md), [relay-capacity](relay-capacity.md),
-   [packets](packets.md), and [entries](entries.md) for wallets behind firewalls.
+   [packets](packets.md), [fork-capacity](fork-capacity.md), and [entries](entries.md) for wallets behind firewalls.
 4. **Overload.** [admission](admission.md) is the node's design, and [scheduler](scheduler.md) the wallet's. [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
    [node-scheduler](node-scheduler.md) divides a node's time. [time-breakdown](time-breakdown.md) measures 2 million phones.
 5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [range-table](range-table.md), [peer-network](peer-network.md),
    [transaction-relay](transaction-relay.md), [fair-pool](fair-pool.md), [backup](backup.md).
 6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [queries-on-the-scheduler](queries-on-the-scheduler.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md),
-   [names](names.md), [browser](browser.md).
+   [names](names.md), [browser](browser.md), [client-size](client-size.md).
 7. **How it is checked.** [checks-that-can-fail](checks-that-can-fail.md), [simulator-judge](simulator-judge.md), [mutation-testing](mutation-testing.md),
-   [promise-check-0.5](promise-check-0.5.md).
+   [promise-check-0.5](promise-check-0.5.md), [release-check-0.5](release-check-0.5.md).
 
 ## All decisions
 
@@ -92,6 +92,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [relay-load](relay-load.md) | Relayed claims on separate machines | partly: [relay-capacity](relay-capacity.md) |
 | [relayed-claims](relayed-claims.md) | Relayed claims: the phone's side | |
 | [release-check-0.4](release-check-0.4.md) | The checks before release 0.4.0 | |
+| [release-check-0.5](release-check-0.5.md) | The checks before release 0.5.0 | |
 | [remaining-cpu](remaining-cpu.md) | What is left in the client's and the prover's CPU time | |
 | [request-timing](request-timing.md) | When to ask for the update, and the hedge delay | [relayed-claims](relayed-claims.md) |
 | [scheduler](scheduler.md) | One scheduler for a call's requests, and the search for an entry | |
