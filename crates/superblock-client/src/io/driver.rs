@@ -1,7 +1,6 @@
 //! Runs a [`StateMachine`] on a [`Session`]. It reads the sockets in bounded passes, so that none starves another or a timer.
 
 use std::{
-    collections::BTreeSet,
     future::poll_fn,
     io, mem,
     pin::pin,
@@ -179,7 +178,7 @@ impl Session {
 
     /// The reply of any machine may have been dropped. One that has a connection can answer there, so its flood gains it no time.
     fn report_overflow(&mut self) {
-        let mut endpoints = BTreeSet::from_iter(self.accepted.datagram_times.keys().copied());
+        let mut endpoints = self.accepted.datagram_endpoints.clone();
         for (id, _) in self.connections.iter().filter(|(_, connection)| !connection.is_dialing()) {
             endpoints.remove(&id.endpoint);
         }

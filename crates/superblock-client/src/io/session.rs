@@ -1,6 +1,11 @@
 //! The sockets of one sync, and the actions on them.
 
-use std::{collections::VecDeque, io, net::SocketAddr, task::Context};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io,
+    net::SocketAddr,
+    task::Context,
+};
 
 use superblock_chain::Consensus;
 use superblock_client_core::{
@@ -15,7 +20,7 @@ use super::{
     diagnosis::{Contact, ContactLog},
     dial,
     directory::{Directory, Dispatch, LookupResult},
-    failures::{AcceptedTargets, LASTING_DENIAL_DURATION, classify_error, classify_host, is_unreachable},
+    failures::{AcceptedTargets, classify_error, classify_host, is_unreachable},
     proxy_probe::ProxyMonitor,
     routes::{DEFAULT_ROUTE_ADDRESSES, Route, RouteMonitor},
 };
@@ -142,14 +147,14 @@ impl Session {
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
                     Some(Ok(())) => {
                         self.datagram_byte_count += datagram.len() as u64;
-                        self.accepted.datagram_times.insert(endpoint, now);
+                        self.accepted.datagram_endpoints.insert(endpoint);
                         if self.accepted.denial_times.remove(&endpoint).is_some() {
                             self.fail_connects(endpoint);
                         }
                     }
                     Some(Err(error))
                         if self.accepted.is_datagram_error_local(endpoint, &error)
-                            || self.is_new_denial(endpoint, &error, self.accepted.datagram_times.keys())
+                            || self.is_new_denial(endpoint, &error, &self.accepted.datagram_endpoints)
                             || self.is_interrupted(endpoint) =>
                     {
                         self.accepted.denial_times.entry(endpoint).or_insert(now);
@@ -227,12 +232,12 @@ impl Session {
     }
 
     /// Returns whether `error` denies a packet to `endpoint` although the same carrier has reached `accepted_endpoints` of its
-    /// address class. That denial may have begun during the sync, and may soon end, unless it has lasted beside their datagrams.
-    fn is_new_denial<'a>(
+    /// address class. That denial may have begun during the sync, and may soon end, unless it has lasted.
+    fn is_new_denial(
         &self,
         endpoint: Endpoint,
         error: &io::Error,
-        mut accepted_endpoints: impl Iterator<Item = &'a Endpoint>,
+        accepted_endpoints: &BTreeSet<Endpoint>,
     ) -> bool {
         let classify_endpoint = |endpoint| classify_host(&self.directory.get_target(endpoint).host);
         // A firewall can permit only the port of a WebSocket entry.
@@ -240,12 +245,11 @@ impl Session {
             self.directory.find_websocket(*other).is_none()
                 && classify_endpoint(*other) == classify_endpoint(endpoint)
         };
-        let is_lasting = self.accepted.denial_times.get(&endpoint).is_some_and(|start_time| {
-            let mut datagram_times = self.accepted.datagram_times.iter();
-            datagram_times
-                .any(|(other, time)| shares_class(other) && *time >= *start_time + LASTING_DENIAL_DURATION)
-        });
-        error.kind() == io::ErrorKind::PermissionDenied && accepted_endpoints.any(shares_class) && !is_lasting
+        let is_lasting =
+            self.accepted.has_lasting_denial(endpoint, self.environment.clock.get_elapsed_time());
+        error.kind() == io::ErrorKind::PermissionDenied
+            && accepted_endpoints.iter().any(shares_class)
+            && !is_lasting
     }
 
     fn has_answer(&self) -> bool {
@@ -262,7 +266,7 @@ impl Session {
         self.accepted.record_connection_error(endpoint, error)
             || is_proxy_lost
             || self.is_interrupted(endpoint)
-            || self.is_new_denial(endpoint, error, self.accepted.connect_endpoints.iter())
+            || self.is_new_denial(endpoint, error, &self.accepted.connect_endpoints)
     }
 
     pub(super) fn fail_connection(

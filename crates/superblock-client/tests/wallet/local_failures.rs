@@ -316,6 +316,8 @@ async fn a_firewall_that_always_denies_one_peer_causes_no_refusal() {
     {
         let network = if has_monitors { TestNetwork::new(8).with_monitors(3) } else { TestNetwork::new(8) };
         network.set_round_trip(Duration::from_millis(100));
+        // Otherwise a relay brings its claim.
+        network.peers[0].set_behavior(|_| Reaction::Ignore);
         let options = deny_first_peer(&network, 2 * TIMEOUT, reports_errors);
         let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();
         assert!(report.result.is_ok() && report.elapsed < Duration::from_secs(12), "{report:?}");
