@@ -31,7 +31,7 @@ No flag, field or metric is gone. The changelog lacked two fields of `SyncOption
 
 `cargo-mutants` ignores a filter by name when it deletes a struct's field, so the first two rows share one survivor. A second run of their tested survivors left none.
 
-Not run: about 530 mutants of the verifier's older lines, the other removals, and all mutants of the chain (364), the proof (476) and the table of requests and the draw (605).
+Not run: about 580 mutants of the verifier's older lines, the other removals, and all mutants of the chain (364), the proof (476) and the table of requests and the draw (605).
 
 No survivor was a bug. The largest gap was the order in which peers that are marked as down are excluded: no test of the verifier noticed if it was ignored.
 

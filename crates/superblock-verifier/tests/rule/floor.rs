@@ -1,6 +1,7 @@
 //! The floor of an attested sync, and the rule without attestations.
 
 use superblock_verifier::{ClaimKind, Endpoint, FloorGap, KnownTipGap, Missing, PeerIndex};
+use superblock_wire::{KnownTip, datagram::SignedClaim};
 
 use crate::{
     attestations::{add_attestations, build_attestation, create_driver},
@@ -168,8 +169,19 @@ fn without_attestations_every_drawn_machine_must_be_heard_and_ready() {
     let (current, behind) = (Peer::new(&winner), Peer::new(&build_honest(TIP_HEIGHT - 1)));
     let start_with = |peer: Peer| start_sync(vec![current.clone(), current.clone(), peer]);
     start_with(behind.clone()).expect_adoption(&winner);
-    for peer in [Peer::without_claim(PeerState::Silent), current.clone().mark_unready()] {
-        let mut driver = start_with(peer);
+    let mut unready_driver = start_with(Peer::without_claim(PeerState::Awaited));
+    let id = unready_driver.verifier.open_claim_request(to_endpoint(2), ClaimKind::First);
+    // Without a list of known tips, an unready claim would block every winner.
+    let signed = SignedClaim::sign_with_known_tips(
+        &read_block(&winner, 0).hash,
+        &KEY_PAIRS[2],
+        current.clone().mark_unready().claim,
+        current.details,
+        &[KnownTip::from_process_id([0; 20])],
+        &[unready_driver.verifier.get_nonce(id)],
+    );
+    assert!(unready_driver.verifier.add_signed_claim(id, &signed[0]));
+    for mut driver in [start_with(Peer::without_claim(PeerState::Silent)), unready_driver] {
         add_attestations(&mut driver, 0..1, &build_attestation(&current));
         assert_eq!(driver.expect_missing(&winner), Missing::Attestations);
         add_attestations(&mut driver, 1..2, &build_attestation(&current));

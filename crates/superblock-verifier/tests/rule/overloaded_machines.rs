@@ -39,7 +39,7 @@ fn a_connect_extends_only_a_request_whose_timeout_closes_a_window_under_the_defa
 #[test]
 fn after_a_connect_only_a_local_failure_or_a_reset_after_one_second_keeps_the_extension() {
     for (delay, failure, expected) in [
-        (0, ConnectionFailure::Local, true),
+        (0_u64, ConnectionFailure::Local, true),
         (999, ConnectionFailure::Reset, false),
         (1000, ConnectionFailure::Reset, true),
         (1001, ConnectionFailure::Reset, true),
@@ -54,7 +54,14 @@ fn after_a_connect_only_a_local_failure_or_a_reset_after_one_second_keeps_the_ex
         for failure in [failure, failure, ConnectionFailure::Local] {
             driver.verifier.timeouts_mut().record_failure(id, failure, 0);
             driver.verifier.timeouts_mut().record_attempt(id);
-            assert_eq!(is_window_extended(&driver), expected, "{failure:?} after {delay} ms");
+            // A local failure discards the attempt, so the extension counts from 2 s before the next one.
+            let start_time = if failure == ConnectionFailure::Local { delay.saturating_sub(500) } else { 0 };
+            let expiry = driver.verifier.find_next_expiry().unwrap();
+            assert_eq!(
+                (expiry >= to_duration(OVERLOAD_DEADLINE_MS)).then_some(expiry),
+                expected.then_some(to_duration(start_time + OVERLOAD_DEADLINE_MS)),
+                "{failure:?} after {delay} ms"
+            );
         }
     }
 }
