@@ -186,7 +186,9 @@ impl Controller {
     /// Returns `None` while the gate is open.
     pub fn get_forecast(&self) -> Option<Forecast> {
         let capacity = self.limit.map(|limit| limit.capacity).or(self.ramp.get_rate())?;
-        Some(Forecast::new(capacity, self.get_reserved_rate(), self.is_saturated))
+        let hello_rate =
+            f64::from(self.is_saturated) * (2.0 + HEADROOM_PACKETS) * self.hello_rate.get_value();
+        Some(Forecast::new(capacity, self.get_reserved_rate(), hello_rate))
     }
 
     /// Returns whether hellos saturate the cores.

@@ -7,8 +7,9 @@
 const BOOKED_SHARE: f64 = 0.9;
 /// The expected remaining duration of a surge, and the time in which its probability then falls to 1/e.
 const SURGE_SECONDS: f64 = 5.0;
-/// The first of those if the hellos take all CPU time.
+/// The first of those if the hellos and their headroom take [`FULL_SHARE`] of the capacity.
 const LONG_SURGE_SECONDS: f64 = 15.0;
+const FULL_SHARE: f64 = 0.92;
 /// Tickets book at least this part of the capacity during a surge, unless and if it saturates the cores.
 const MINIMUM_SHARES: [f64; 2] = [0.25, 0.15];
 /// After the surge, the capacity is higher by this part of the hellos' packets. Proof data costs less CPU time per packet.
@@ -24,22 +25,23 @@ pub(crate) struct Forecast {
     /// What sessions can book once the hellos have ended.
     pub capacity: f64,
     reserved_rate: f64,
-    is_saturated: bool,
+    /// The part of that for first hellos and their headroom, or 0 unless they saturate the cores.
+    hello_rate: f64,
 }
 
 impl Forecast {
-    pub fn new(capacity: f64, reserved_rate: f64, is_saturated: bool) -> Self {
-        Self { capacity: BOOKED_SHARE * capacity, reserved_rate, is_saturated }
+    pub fn new(capacity: f64, reserved_rate: f64, hello_rate: f64) -> Self {
+        Self { capacity: BOOKED_SHARE * capacity, reserved_rate, hello_rate }
     }
 
     /// Returns the rate that sessions probably get after `wait`.
     pub fn get_rate(self, wait: f64) -> f64 {
-        let cpu_share = (self.reserved_rate / self.capacity).min(1.0) * f64::from(self.is_saturated);
-        let surge_seconds = SURGE_SECONDS.max(LONG_SURGE_SECONDS * cpu_share.powi(2));
+        let cpu_share = (self.hello_rate / self.capacity).min(1.0);
+        let surge_seconds = SURGE_SECONDS.max(LONG_SURGE_SECONDS * (cpu_share / FULL_SHARE).min(1.0).powi(3));
         let probability = ((surge_seconds - wait) / SURGE_SECONDS).min(0.0).exp();
         let drain_rate = self.capacity * (1.0 + (1.0 - probability) * DRAIN_GAIN * cpu_share);
         (drain_rate - probability * self.reserved_rate)
-            .max(MINIMUM_SHARES[usize::from(self.is_saturated)] * self.capacity)
+            .max(MINIMUM_SHARES[usize::from(cpu_share > 0.0)] * self.capacity)
     }
 }
 
