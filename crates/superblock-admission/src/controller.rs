@@ -61,7 +61,7 @@ const LOWEST_PEAK_SHARE: f64 = 0.4;
 /// Hellos *saturate* cores of a high usage if they ask for this multiple of the rate.
 const SATURATION_FACTOR: f64 = 2.0;
 /// Fewer hellos a second cannot, and the usage is that of other work.
-const SATURATION_HELLO_RATE: f64 = 60.0;
+const SATURATION_HELLO_RATE: f64 = 80.0;
 /// The rate then leaves this many packets unused for each hello. An unanswered one causes several more.
 const HEADROOM_PACKETS: f64 = 0.8;
 /// The longest waits during a ramp, and after a long growth without congestion.
@@ -162,6 +162,7 @@ pub(crate) struct Controller {
     /// Whether the cores have a high usage while tickets wait, and whether hellos saturate them.
     lacks_cpu_time: bool,
     is_saturated: bool,
+    is_starved: bool,
     delay: f64,
     /// Since the last decrease for a loss.
     loss: Mean,
@@ -194,6 +195,11 @@ impl Controller {
     /// Returns whether hellos saturate the cores.
     pub fn is_saturated(&self) -> bool {
         self.is_saturated
+    }
+
+    /// Returns whether the node has a long queue and mostly hellos. It then answers, and so counts, too few for [`Self::is_saturated`].
+    pub fn is_starved(&self) -> bool {
+        self.is_starved
     }
 
     /// Returns the longest wait that is reasonable. It is short while no congestion has shown the capacity.
@@ -337,8 +343,10 @@ impl Controller {
         }
         if is_congested && self.limit.is_none() {
             self.ramp.end_ramp();
-            let (rate, base_loss) =
-                (cpu_capacity.filter(|_| has_high_usage && !is_lossy).unwrap_or(throughput), loss_limit);
+            let (rate, base_loss) = (
+                cpu_capacity.filter(|_| has_high_usage && has_many_hellos && !is_lossy).unwrap_or(throughput),
+                loss_limit,
+            );
             self.limit = Some(Limit {
                 rate,
                 rates: Rates { total: rate, gated: rate },
@@ -353,14 +361,11 @@ impl Controller {
                 active_time: now,
             });
         }
-        // A node with a long queue answers, and so counts, only some hellos.
-        self.is_saturated = has_high_usage
-            && (has_many_hellos || self.delay > CONGESTED_DELAY_SECONDS)
-            && self.limit.is_some_and(|limit| {
-                offered_rate
-                    > SATURATION_FACTOR
-                        * if self.has_queue() { throughput.min(limit.rate) } else { limit.rate }
-            });
+        self.is_saturated = has_high_usage && self.limit.is_some_and(|limit| is_exceeded(&limit.rate));
+        self.is_starved = has_high_usage
+            && self.has_limit()
+            && self.delay > CONGESTED_DELAY_SECONDS
+            && offered_rate > SATURATION_FACTOR * throughput;
         self.lacks_cpu_time =
             self.is_saturated || (has_high_usage && samples.has_tickets && self.has_limit());
         let reserved_rate = self.get_reserved_rate();

@@ -134,6 +134,8 @@ pub struct Gate {
     calendar: Calendar,
     onset: Onset,
     /// Whether [`GateStatus::backlog_length`] is set.
+    has_short_backlog: bool,
+    /// Set from the time that hellos saturate the cores until their queue has drained.
     has_surge: bool,
     /// The time of the last update without that.
     surge_start_time: f64,
@@ -211,6 +213,7 @@ impl Gate {
             bucket: Bucket::default(),
             calendar: Calendar::default(),
             onset: Onset::default(),
+            has_short_backlog: false,
             has_surge: false,
             surge_start_time: 0.0,
             usage_time: f64::MIN,
@@ -645,16 +648,21 @@ impl Gate {
         let has_deferral = now < self.report_end_time || self.onset.is_active(now);
         self.has_surge = self.controller.is_saturated()
             || (self.has_surge && (hello_wait > 0.0 || self.controller.has_queue()));
+        self.has_short_backlog = self.has_surge
+            || self.controller.is_starved()
+            || (self.has_short_backlog && self.controller.has_queue());
         if !self.has_surge {
             self.surge_start_time = now;
         } else if now < self.surge_start_time + UNMEASURED_SECONDS {
             self.calendar.clear_attendance();
         }
         GateStatus {
-            backlog_length: self.controller.get_forecast().filter(|_| self.has_surge).map(|forecast| {
-                MINIMUM_BACKLOG_LENGTH
-                    + (BACKLOG_SECONDS * forecast.capacity / CONNECTION_PACKETS as f64) as u32
-            }),
+            backlog_length: self.controller.get_forecast().filter(|_| self.has_short_backlog).map(
+                |forecast| {
+                    MINIMUM_BACKLOG_LENGTH
+                        + (BACKLOG_SECONDS * forecast.capacity / CONNECTION_PACKETS as f64) as u32
+                },
+            ),
             session_rate: gated_rate.map(|rate| rate / session_packets),
             wait: Duration::from_secs_f64(self.calendar.get_longest_wait(now)),
             hello_wait: Duration::from_secs_f64(hello_wait.max(SHORT_WAIT_SECONDS * f64::from(has_deferral))),
