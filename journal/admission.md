@@ -221,3 +221,50 @@ Both commits collapse at 10x. In `faults`, 86d6ce5c verifies almost no phone wit
 
 On idle cores of another machine, with eight instances at once and no link-time optimization, a25ebcb7 had capacities of 432, 309 and 432. The build before the window rule had 398, 470 and 512, and 0.4.0 had 261 and 240.
 So the window rule or the pause may cost capacity, but the search is too noisy to tell. There a25ebcb7 recovered from overlapping faults at 400 syncs/s in three runs of three, and from an overload under the fork in one of one.
+
+## Idle time for hellos
+
+**Problem.** Where packets precede the node, its delay appears only when no CPU time is left. In a trace at 5 times with monitors, the ramp admitted about 900 syncs in the first second, and
+hellos then went unanswered. The kernel's connects sustained that for 45 s, with up to 4,000 packets a second beside 1,500 hellos. On the cluster, tickets that came due during the surge were the trigger.
+
+**Unready nodes.** They had no lasting fault. With 0.3% of a core each, they reported `chain_stalled` and lost their peers, and the benchmark read their state as the last call ended.
+In the one run that we timed, all were ready 4.2 s later. They now get CPU time sooner, and all were ready at that moment in 7 of 7 runs at 10 times. They are still unready during the collapse.
+
+**Design.** The gate reads the idle time of its cores from `/proc/stat`, and extrapolates the capacity from the usage before the surge. Hellos *saturate* the cores if the usage exceeds 65%, over 80 arrive
+in a second, and they ask for twice the rate. Otherwise, and without that file, the delay decides as before. The simulator has no such signal.
+
+| change while saturated | evidence |
+|---|---|
+| The rate leaves 0.8 packets unused for each hello. | In the model, with hellos at 55%: 18% idle in the surge, and 1% in the drain. |
+| Tickets book 15% of the capacity for up to 15 s. | It costs a surge of 10 s at 6 times a p99 of 38 to 55 s instead of 35 s. It is meant for a push of 20 s. |
+| The first second's hellos get tickets at once, and the load report goes to the listed nodes. | With it, 7 times first survived, in one run of four. No gain is measurable at 6 times. |
+| The backlog holds 30 ms of connections. | TCP packets after the SYN in a collapse at 10 times: 2,400 a second while some nodes missed it, then 160 to 1,000. |
+| The attendance ignores the first tickets, which are due before their bookings. | It had shrunk a cluster node's calendar from 37 s to 13 s, which was then booked twice. In the model: 1.86 tickets for each phone, then 0.97. |
+| A deferred due ticket books in the unbooked 15%, and not at the end. | In the model, with a drain that is 10% slower: p99 62 s, then 54 s. |
+| One hello in 32 is a sample, above 1,000 a second. | The model's drain ends after 63.5 s instead of 64.8 s. |
+
+At 6 times for 10 s, single runs verified over 99.9% with any one of the first four removed, and best without the idle time at all (p99 28 s). So one machine does not show their separate gains.
+The cluster collapsed in four runs before them, and in neither of two after them: 99.93% verified, also with monitors and two power losses.
+
+| what failed | result |
+|---|---|
+| The idle time sets the rate at any load | At 85% of the capacity, nodes that share a core took each other's time, and phones waited 18 s. |
+| The old growth and target delay in the drain | A natural fork collapsed the drain of a surge of 20 s: 49% verified. |
+| Any long queue with mostly hellos counts as saturation | Just above the capacity, a node then booked 15% of it. That rule now only shortens the backlog. |
+| Turns of up to 24 ms on a strained node | p99 47.5 and 47.9 s instead of 46.2 and 47.9 s. |
+
+**Results**, from single runs with a timeout of 60 s, on a busy machine. The wallet changed meanwhile too.
+
+| case, for 10 s | before | after: verified, p99 s |
+|---|---|---|
+| 5 times | 100%, 18 s | 100%, **34** |
+| with monitors | 17%; 100% with a p99 of 57 s for 20 s | 100%, 41; 99.8%, **87** for 20 s |
+| a tenth without UDP | 3% | 100%, 30 |
+| the fork; hostile entries | 9%; 9 to 33% | 100%, 38; 99.9%, 47, but **7%** on another machine |
+| a link that no node sees; no relays | 39%; 0.8% | **32%; 25%** |
+| 7 times; 10 times | ; 0.1% | **79%; 9 to 28%** |
+| 5 times for 2 s | 100%, 12 s | 100%, **20** |
+| faults at 0.7 times | recovery after 30 s | 35 s |
+
+With a timeout of 30 s at 5 times, 92.5% of the refusals came within 2 s, and all 2,031 retries verified.
+At 2 times, some runs nearly collapse, with direct claim requests and connects, and verify 99% with a p99 of 30 to 41 s. We suspect blocks that meet a full core.
