@@ -267,4 +267,5 @@ The cluster collapsed in four runs before them, and in neither of two after them
 | faults at 0.7 times | recovery after 30 s | 35 s |
 
 With a timeout of 30 s at 5 times, 92.5% of the refusals came within 2 s, and all 2,031 retries verified.
-At 2 times, some runs nearly collapse, with direct claim requests and connects, and verify 99% with a p99 of 30 to 41 s. We suspect blocks that meet a full core.
+At 2 times, which just fills the core, 3 of 8 runs nearly collapsed, and 2 of 5 before these changes. Exactly those five had two miners' blocks at one height.
+Admitted syncs then ask the peers directly and connect, which the gate cannot refuse. With a timeout of 60 s, 99% verified, with a p99 of 30 to 41 s.
