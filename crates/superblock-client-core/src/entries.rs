@@ -2,8 +2,7 @@
 //!
 //! One hello goes to a random machine, and further ones only after silence. A long wait is the word of one machine, so up
 //! to two more are asked for a shorter one during it. A call refuses only if several machines have said so. The entry saves
-//! those hellos if it passes on the signed load reports of these machines, its *witnesses*. One whose queue ends well before
-//! the call's ticket is due is asked at that end, which moves calls from slow machines to fast ones.
+//! those hellos if it passes on the signed load reports of these machines, its *witnesses*.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -27,8 +26,6 @@ const FAST_SEARCH_COUNT: usize = 4;
 const SECOND_HELLO_WAITS: [Duration; 2] = [Duration::from_millis(900), Duration::from_millis(1800)];
 /// A witness confirms three times its wait, and this much more. At the start of a surge, a queue grows by seconds after its report.
 const REPORT_LAG: Duration = Duration::from_secs(8);
-/// A witness is asked later only if that can save this time and an eighth of the wait. Equal queues differ by less.
-const MINIMUM_GAIN: Duration = Duration::from_secs(3);
 /// The tickets that show an overload. All four are from hostile entries in 0.3% of the calls.
 const REFUSAL_TICKET_COUNT: usize = 4;
 /// Silence may be an overload. By the number of unanswered hedges, the time that a hello gets beyond a retransmission timeout.
@@ -79,8 +76,6 @@ pub(crate) struct EntrySearch {
     /// The factor for the backoff of the last hedge, unless that is one of the first.
     jitter: f64,
     rejected_machines: BTreeSet<Endpoint>,
-    /// The skipped witnesses, each after the driver's time of its hello.
-    postponed_hellos: BTreeSet<(Duration, Endpoint)>,
 }
 
 impl EntrySearch {
@@ -103,7 +98,6 @@ impl EntrySearch {
             start_unix_time,
             jitter: 1.0,
             rejected_machines: BTreeSet::new(),
-            postponed_hellos: BTreeSet::new(),
         }
     }
 
@@ -190,20 +184,19 @@ impl EntrySearch {
                 self.send_hellos(requester, scheduler, deadline, None) || !self.hello_ids.is_empty();
             return if is_pending { Admission::Pending } else { Admission::Exhausted };
         };
-        let (now, link_time) = (timeouts.clock().elapsed(), timeouts.clock().now());
-        scheduler.wake_at(link_time + (due_time - now));
+        let now = timeouts.clock().elapsed();
+        scheduler.wake_at(timeouts.clock().now() + (due_time - now));
         let ticket_count =
             table.machines().values().filter(|machine| machine.get_due_time(now).is_some()).count();
         if std::mem::replace(&mut self.due_time, due_time) <= now {
             self.second_hello_count = self.second_hello_count.min(SECOND_HELLO_WAITS.len() - 1);
-            self.postponed_hellos.clear();
             self.cancel_hellos(requester);
         }
         let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
         let minimum_wait = (due_time - now).saturating_sub(REPORT_LAG) / 3;
         if due_time > latest_time {
             let minimum_wait = minimum_wait.max(latest_time.saturating_sub(now) / 4 * 3);
-            while self.skip_witness(requester.split_mut().0, now, minimum_wait).is_some() {
+            while self.skip_witness(requester.split_mut().0, now, minimum_wait) {
                 self.witness_count += 1;
             }
             // Silence is no evidence of an overload, so these hellos have no limit and are hedged.
@@ -219,18 +212,9 @@ impl EntrySearch {
             let asked_count = SECOND_HELLO_WAITS.iter().filter(|wait| due_time - queued_at > **wait).count();
             let limit = asked_count.min(SECOND_HELLO_WAITS.len().saturating_sub(self.hedge_count));
             while self.second_hello_count < limit
-                && let Some((witness, wait)) = self.skip_witness(requester.split_mut().0, now, minimum_wait)
+                && self.skip_witness(requester.split_mut().0, now, minimum_wait)
             {
                 self.second_hello_count += 1;
-                self.postponed_hellos.insert((now + wait.max(REPORT_LAG), witness));
-            }
-            if let Some(witness) = self.take_postponed_hello(now, due_time, queued_at) {
-                self.cancel_hellos(requester);
-                self.order.select_next(witness);
-                self.second_hello_count = limit.saturating_sub(1);
-            }
-            if let Some((time, _)) = self.postponed_hellos.first() {
-                scheduler.wake_at(link_time + time.saturating_sub(now));
             }
             if self.second_hello_count < limit
                 && self.send_hellos(requester, scheduler, deadline, Some((due_time - now) / 2))
@@ -257,38 +241,14 @@ impl EntrySearch {
         }
     }
 
-    /// Leaves out the next machine of the order if its load report has at least `minimum_wait`. Returns it with that report's wait.
-    fn skip_witness(
-        &mut self,
-        table: &mut RequestTable,
-        now: Duration,
-        minimum_wait: Duration,
-    ) -> Option<(Endpoint, Duration)> {
-        let witness = *self.list_unasked_machines(table, 1).first()?;
+    /// Leaves out the next machine of the order if its load report has at least `minimum_wait`. Returns whether it has.
+    fn skip_witness(&mut self, table: &mut RequestTable, now: Duration, minimum_wait: Duration) -> bool {
+        let Some(&witness) = self.list_unasked_machines(table, 1).first() else { return false };
         let wait = table.take_load_report(witness.peer).and_then(|report| {
             report
                 .verify(self.signing_keys.get(witness.peer)?.as_ref()?, self.start_unix_time? + now.as_secs())
         });
-        let wait = wait.filter(|wait| *wait >= minimum_wait)?;
-        self.order.record_choice(witness);
-        Some((witness, wait))
-    }
-
-    /// Returns the witness whose hello is due. Later arrivals may have extended its queue, so the other one follows after half of the
-    /// remaining wait.
-    fn take_postponed_hello(
-        &mut self,
-        now: Duration,
-        due_time: Duration,
-        queued_at: Duration,
-    ) -> Option<Endpoint> {
-        let latest_time = due_time.saturating_sub(MINIMUM_GAIN + (due_time - queued_at) / 8);
-        self.postponed_hellos.retain(|(time, _)| *time < latest_time);
-        let (_, witness) = self.postponed_hellos.extract_if(.., |(time, _)| *time <= now).next()?;
-        let others =
-            self.postponed_hellos.iter().map(|&(time, other)| (time.max((now + due_time) / 2), other));
-        self.postponed_hellos = others.collect();
-        Some(witness)
+        wait.filter(|wait| *wait >= minimum_wait).inspect(|_| self.order.record_choice(witness)).is_some()
     }
 
     fn list_unasked_machines(&self, table: &RequestTable, count: usize) -> Vec<Endpoint> {

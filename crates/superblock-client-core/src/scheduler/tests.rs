@@ -341,31 +341,6 @@ fn a_witness_is_asked_unless_its_report_is_authentic_current_and_long() {
 }
 
 #[test]
-fn a_witness_with_a_shorter_queue_is_asked_when_that_ends() {
-    for (waits, expected_hellos) in [
-        ([30, 29], vec![]),
-        ([30, 20], vec![(20_100, 1)]),
-        ([10, 12], vec![(10_100, 0), (21_100, 1)]),
-        ([8, 23], vec![(8100, 0), (23_100, 1)]),
-    ] {
-        let (mut driver, ids) = (Driver::new(TrafficBudget::default()), std::cell::RefCell::new(Vec::new()));
-        driver.seek_entry(100);
-        let entry = driver.answer_hello_with_reports(32_000, |index, keys| {
-            ids.borrow_mut().push(get_witness_id(&keys.public_key()));
-            sign_report(keys, *waits.get(index)?)
-        });
-        assert_eq!(driver.seek_entry(32_001), Admission::Admitted(entry));
-        let datagrams = driver.list_datagrams();
-        let hellos = datagrams[1..].iter().map(|(time, endpoint, request)| {
-            assert!(matches!(request, DatagramRequest::Hello { wait_limit_ms: Some(_), .. }), "{request:?}");
-            let id = driver.client.table.get_witness_id(endpoint.peer);
-            (*time, ids.borrow().iter().position(|other| *other == id).unwrap())
-        });
-        assert_eq!(Vec::from_iter(hellos), expected_hellos, "{waits:?}");
-    }
-}
-
-#[test]
 fn after_a_long_wait_an_unanswered_request_is_repeated_rarely() {
     for (wait_ms, expected_counts) in [(400, 6..20), (20_000, 3..6)] {
         let mut driver = Driver::new(TrafficBudget::default());

@@ -66,6 +66,8 @@ pub(super) struct Dispatcher {
     controls: Controls,
     /// The last result of the search for an entry, if the last step needed one.
     admission: Option<Admission>,
+    /// The link time at which the last ticket before the draw is due.
+    queue_end: Duration,
 }
 
 impl Dispatcher {
@@ -87,6 +89,7 @@ impl Dispatcher {
             backoff: Backoff::default(),
             controls: Controls::default(),
             admission: None,
+            queue_end: Duration::ZERO,
         }
     }
 
@@ -117,9 +120,19 @@ impl Dispatcher {
         }
         let claim_timeout = state.evidence().policy().claim_timeout;
         let latest_time = (state.options.deadline / 4).min(claim_timeout.saturating_mul(3));
-        // A draw without the marks can cost the whole sync.
-        let search_end = if self.monitors.is_some() { state.options.deadline / 3 * 2 } else { latest_time };
-        let entry = match self.seek_entry(state) {
+        let admission = self.seek_entry(state);
+        if let Some((due_time, _)) = self.find_queue_end(state) {
+            self.queue_end = state.now() + due_time.saturating_sub(state.clock().elapsed());
+        }
+        // A draw without the marks can cost the whole sync, so its limits start after any wait.
+        let (latest_time, search_end) = match self.monitors {
+            Some(_) => {
+                let time = self.queue_end + latest_time;
+                (time, time.max(state.options.deadline / 3 * 2))
+            }
+            None => (latest_time, latest_time),
+        };
+        let entry = match admission {
             Admission::Admitted(entry) => Some(entry),
             Admission::Exhausted => None,
             Admission::Pending
