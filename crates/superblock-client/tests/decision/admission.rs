@@ -307,6 +307,21 @@ fn slow_honest_peers_are_not_named_beside_hostile_entries_with_tickets() {
 }
 
 #[test]
+fn a_sync_whose_entry_dies_during_its_wait_draws_with_the_marks() {
+    let dying_peer = build_queueing_peer(15).add_outage(Duration::from_secs(5)..Duration::MAX);
+    let peers = [vec![dying_peer; 2], vec![build_queueing_peer(15); LIST_LENGTH - 2]].concat();
+    let records = run_syncs(peers, 60, |setup| {
+        *setup = setup.clone().with_monitors(&HONEST);
+        setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys.extend([0, 1]));
+    });
+    assert!(records.iter().any(|record| record.elapsed > to_duration(17_000)), "no sync had a dying entry");
+    for record in records {
+        assert_adopts_honest_tip(&record);
+        assert_eq!((count_claim_requests(&record), count_connects(&record)), (0, 0), "{:?}", record.elapsed);
+    }
+}
+
+#[test]
 fn monitors_let_a_sync_name_a_staller_behind_tickets_on_a_busy_network() {
     let false_claim = build_false_claim(&HONEST, 3000, 2.0);
     let staller = SimulatedPeer::from_queue(&false_claim, |_, _| Duration::from_secs(900));
