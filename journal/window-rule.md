@@ -85,8 +85,7 @@ And checks went to all peers in turn, with the nearest one's round trip as their
   Deleting both was tried, and reopened wrong tips. Controls for each address family cannot replace them, because the only IPv6 peer may be dead.
 - An address class that is denied from the start counts as dead. Otherwise a list with IPv6 addresses would stop each phone that lacks IPv6.
   A single denied machine's first packet follows the hello, so the denial may be new: counting it let a fork win in 8 of 53 blocks of 1 to 3 s. Never counting it made a permanent rule cause refusals.
-  So its window starts once its datagrams have been denied for 4 s, unless a permitted machine's are too. Requiring a later permitted datagram failed: a stopped timer sends no control.
-  A fork then needs a longer silence than a lossy path does. Without UDP, that denial looks like one of all new connections, and still causes a refusal.
+  Commits 39f882a9 and 7eadcd9c started its window after 4 s of denied datagrams. A denial of the only honest peer for 7.5 s then let a fork win without monitors, so they were reverted: the refusal is the lesser bug.
 - The diagnosis and the probe for portals, which only explain a refusal.
 
 ## The overloaded honest peer

@@ -1,26 +1,18 @@
 //! Tells the errors of the device from those of a peer. A failure without an error is left to the verifier's control requests.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io,
-    net::IpAddr,
-    time::Duration,
-};
+use std::{collections::BTreeSet, io, net::IpAddr};
 
 use superblock_client_core::sync::{ConnectionFailure, Endpoint};
 use superblock_net::{dial::is_resource_exhaustion, transport::TransportError};
 use superblock_wire::Host;
-
-/// One window. A denial of a single machine that outlasts it counts like the loss of that machine's packets.
-const LASTING_DENIAL_DURATION: Duration = Duration::from_secs(4);
 
 /// The machines to which the operating system has accepted a packet. A later denial is the device's failure, as from a
 /// firewall or a lost route. An address class or a carrier that is denied from the start counts as unreachable instead.
 #[derive(Default)]
 pub(super) struct AcceptedTargets {
     pub(super) datagram_endpoints: BTreeSet<Endpoint>,
-    /// The machines whose datagrams have been local failures since that clock reading.
-    pub(super) denial_times: BTreeMap<Endpoint, Duration>,
+    /// Those of them whose last datagram was a local failure.
+    pub(super) denied_endpoints: BTreeSet<Endpoint>,
     /// A connect counts once it has completed, or has ended otherwise than by a denial.
     pub(super) connect_endpoints: BTreeSet<Endpoint>,
 }
@@ -36,13 +28,6 @@ impl AcceptedTargets {
         (is_denied && self.datagram_endpoints.contains(&endpoint))
             || error.kind() == WouldBlock
             || is_resource_exhaustion(error)
-    }
-
-    /// Returns whether the datagrams to `endpoint` have been denied for long at the clock reading `now`, and those to no machine
-    /// that has had one.
-    pub(super) fn has_lasting_denial(&self, endpoint: Endpoint, now: Duration) -> bool {
-        self.denial_times.get(&endpoint).is_some_and(|time| now >= *time + LASTING_DENIAL_DURATION)
-            && !self.denial_times.keys().any(|other| self.datagram_endpoints.contains(other))
     }
 
     /// Records the `error` of a connection to `endpoint`, and returns whether it is a local failure.

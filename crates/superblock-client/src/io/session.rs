@@ -142,13 +142,12 @@ impl Session {
                 self.datagram_socket =
                     self.datagram_socket.take().or_else(|| self.environment.open_datagram_socket());
                 self.record_routes(endpoint);
-                let (target, now) =
-                    (self.directory.get_target(endpoint), self.environment.clock.get_elapsed_time());
+                let target = self.directory.get_target(endpoint);
                 match self.datagram_socket.as_mut().map(|socket| socket.send_datagram(target, &datagram)) {
                     Some(Ok(())) => {
                         self.datagram_byte_count += datagram.len() as u64;
                         self.accepted.datagram_endpoints.insert(endpoint);
-                        if self.accepted.denial_times.remove(&endpoint).is_some() {
+                        if self.accepted.denied_endpoints.remove(&endpoint) {
                             self.fail_connects(endpoint);
                         }
                     }
@@ -157,7 +156,7 @@ impl Session {
                             || self.is_new_denial(endpoint, &error, &self.accepted.datagram_endpoints)
                             || self.is_interrupted(endpoint) =>
                     {
-                        self.accepted.denial_times.entry(endpoint).or_insert(now);
+                        self.accepted.denied_endpoints.insert(endpoint);
                         self.events.push_back(Event::Other(Input::UnsentDatagram(endpoint)))
                     }
                     _ => self.events.push_back(Event::Other(Input::DatagramError(endpoint))),
@@ -232,7 +231,7 @@ impl Session {
     }
 
     /// Returns whether `error` denies a packet to `endpoint` although the same carrier has reached `accepted_endpoints` of its
-    /// address class. That denial may have begun during the sync, and may soon end, unless it has lasted.
+    /// address class. That denial may have begun during the sync. A WebSocket entry shows nothing: a firewall can permit only its port.
     fn is_new_denial(
         &self,
         endpoint: Endpoint,
@@ -240,16 +239,11 @@ impl Session {
         accepted_endpoints: &BTreeSet<Endpoint>,
     ) -> bool {
         let classify_endpoint = |endpoint| classify_host(&self.directory.get_target(endpoint).host);
-        // A firewall can permit only the port of a WebSocket entry.
-        let shares_class = |other: &Endpoint| {
-            self.directory.find_websocket(*other).is_none()
-                && classify_endpoint(*other) == classify_endpoint(endpoint)
-        };
-        let is_lasting =
-            self.accepted.has_lasting_denial(endpoint, self.environment.clock.get_elapsed_time());
         error.kind() == io::ErrorKind::PermissionDenied
-            && accepted_endpoints.iter().any(shares_class)
-            && !is_lasting
+            && accepted_endpoints.iter().any(|other| {
+                self.directory.find_websocket(*other).is_none()
+                    && classify_endpoint(*other) == classify_endpoint(endpoint)
+            })
     }
 
     fn has_answer(&self) -> bool {
