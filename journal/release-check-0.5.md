@@ -27,11 +27,15 @@ No flag, field or metric is gone. The changelog lacked two fields of `SyncOption
 |---|---|---|---|---|
 | all of `monitors.rs`, `evidence.rs` and `check.rs` | 227 | 7 | 7 | 0 |
 | the other lines that are new since 0.4.0, without `window/` | 169 | 11 | 9 | 2 |
+| `window/controls.rs`, at c1beca0d | 37 | 0 | | |
+| the other new lines of `window/` | 212 | 5 | 4 | 0 |
 | removed checks and statements of `monitors.rs` and `standing_claims.rs` | 34 | 4 | 1 | 3 |
 
 `cargo-mutants` ignores a filter by name when it deletes a struct's field, so the first two rows share one survivor. A second run of their tested survivors left none.
+One still survives, so `scripts/check-mutants` fails: `<=` for `<` in `Timeouts::record_control`, which differs only if two expiry times are equal.
+The first run on `window/` found two tests that had been failing since 0a2052dd. Both expected the behaviour before that change, and were adapted.
 
-Not run: about 580 mutants of the verifier's older lines, the other removals, and all mutants of the chain (364), the proof (476) and the table of requests and the draw (605).
+Not run: the mutants of the verifier's older lines (about 580 outside `window/`), the other removals, and all mutants of the chain (364), the proof (476) and the table of requests and the draw (605).
 
 No survivor was a bug. The largest gap was the order in which peers that are marked as down are excluded: no test of the verifier noticed if it was ignored.
 

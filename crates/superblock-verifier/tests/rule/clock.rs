@@ -21,6 +21,22 @@ fn read_bytes(timeouts: &mut Timeouts, milliseconds: u64, byte_count: usize) -> 
 }
 
 #[test]
+fn a_skipped_time_is_no_link_time() {
+    let mut timeouts = start_clock(1000);
+    let clock = timeouts.clock_mut();
+    clock.skip_to(to_duration(60_000));
+    assert_eq!((clock.elapsed(), clock.now()), (to_duration(60_000), to_duration(1000)));
+}
+
+#[test]
+fn an_interruption_counts_as_a_suspension() {
+    let mut timeouts = start_clock(1000);
+    assert!(!timeouts.clock().is_suspended());
+    timeouts.clock_mut().record_interruption();
+    assert!(timeouts.clock().is_suspended());
+}
+
+#[test]
 fn the_driver_wakes_for_the_timer_or_after_500_ms() {
     let mut timeouts = start_clock(1000);
     let clock = timeouts.clock_mut();

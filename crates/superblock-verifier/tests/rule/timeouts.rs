@@ -314,6 +314,17 @@ fn a_request_gets_its_whole_time_after_the_lookup_of_its_machine() {
 }
 
 #[test]
+fn the_end_of_a_lookup_restarts_no_request_to_another_machine() {
+    let mut timeouts = create_timeouts(&[10]);
+    let id = timeouts.open_request(to_endpoint(1), CLAIM_LIMIT, false);
+    timeouts.record_attempt(id);
+    timeouts.record_lookup(to_endpoint(0), true);
+    advance_time(&mut timeouts, 3000);
+    timeouts.record_lookup(to_endpoint(0), false);
+    assert_eq!(timeouts.find_next_expiry(), Some(to_duration(4000)));
+}
+
+#[test]
 fn a_retry_is_due_on_time_although_a_read_has_set_the_link_time_back() {
     let mut timeouts = create_timeouts(&[100]);
     let id = run_request(&mut timeouts, &[Wait(1000), FullAttempt]);
