@@ -15,7 +15,7 @@ use superblock_testkit::{
     link::{Link, LinkProfile},
     percentile::compute_percentiles,
 };
-use superblock_wire::{NetworkFile, PeerAddress, datagram::MAXIMUM_DATAGRAM_SIZE};
+use superblock_wire::{NetworkFile, PeerAddress, datagram::LARGE_DATAGRAM_SIZE};
 use tokio::{io::ReadBuf, net::UdpSocket, task::JoinSet, time::sleep_until};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,7 +43,7 @@ impl DatagramSocket for BoundSocket {
     }
 
     fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
-        let mut bytes = [0; MAXIMUM_DATAGRAM_SIZE];
+        let mut bytes = [0; LARGE_DATAGRAM_SIZE];
         let mut buffer = ReadBuf::new(&mut bytes);
         let source = ready!(self.receiver.poll_recv_from(context, &mut buffer));
         Poll::Ready((source.expect("an unconnected socket reports no error"), buffer.filled().to_vec()))
