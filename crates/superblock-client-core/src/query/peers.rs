@@ -37,6 +37,17 @@ impl QueryPeers<'_> {
         reports.iter().map(|report| Endpoint { peer: report.peer, replica: report.replica }).collect()
     }
 
+    /// Returns whether `peer` is unreliable, unless it has the verified chain and no reliable peer does.
+    pub(super) fn is_replaceable(&self, peer: usize) -> bool {
+        let is_on_chain = |report: &&PeerReport| {
+            matches!(report.outcome, PeerOutcome::Agreed | PeerOutcome::Ahead | PeerOutcome::Behind)
+        };
+        let sources = Vec::from_iter(self.reports.iter().filter(is_on_chain).map(|report| report.peer));
+        self.unreliable_peers.contains(&peer)
+            && (!sources.contains(&peer)
+                || sources.iter().any(|other| !self.unreliable_peers.contains(other)))
+    }
+
     pub(super) fn list_undrawn_machines(&self) -> impl Iterator<Item = Endpoint> {
         let is_undrawn = |peer: &&usize| {
             self.entries.is_empty() && self.reports.iter().all(|report| report.peer != **peer)

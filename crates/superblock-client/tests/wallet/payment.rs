@@ -364,3 +364,24 @@ async fn remembered_peer_is_asked_for_a_payment_that_fewer_than_12_peers_on_the_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn remembered_peer_is_asked_first_if_all_others_serve_a_fork() {
+    let (network, id) = (TestNetwork::new(8), build_transaction("main", 2900).compute_id());
+    let (lighter, has_asked_fork) =
+        (build_prover(build_branch("fork", 2000, 2200)), Arc::new(AtomicBool::new(false)));
+    network.peers[1..].iter().for_each(|peer| peer.set_prover(&lighter));
+    let client = network.open_client();
+    set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
+    assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::Unknown);
+    set_inclusion_reaction(&network.peers[0], || Reaction::Answer);
+    for peer in &network.peers[1..] {
+        let has_asked_fork = has_asked_fork.clone();
+        set_inclusion_reaction(peer, move || {
+            has_asked_fork.store(true, Ordering::Relaxed);
+            Reaction::Answer
+        });
+    }
+    assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::Confirmed);
+    assert!(!has_asked_fork.load(Ordering::Relaxed));
+}

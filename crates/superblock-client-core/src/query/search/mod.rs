@@ -97,7 +97,7 @@ impl<'a> Search<'a> {
 
     fn select_peers(&mut self) {
         let (peers, mut selected) = (self.peers, self.peers.list_answering_machines());
-        let is_unreliable = |endpoint: &Endpoint| peers.unreliable_peers.contains(&endpoint.peer);
+        let is_unreliable = |endpoint: &Endpoint| peers.is_replaceable(endpoint.peer);
         self.batches = Batches::default();
         if self.scope == SearchScope::AllPeers {
             (self.reserve, selected) = selected.into_iter().partition(is_unreliable);
