@@ -8,7 +8,7 @@ use superblock_chain::Work;
 use superblock_proof::Proof;
 use superblock_wire::{
     Attestation, Challenge, Marks,
-    message::{list_named_ancestors, shorten_hash},
+    message::{ShortHash, list_named_ancestors, shorten_hash},
     relay::shorten_key,
 };
 
@@ -97,6 +97,13 @@ impl Evidence {
             Vec::from_iter(self.list_attestations().map(|own| Reverse(own.details.list_version)));
         versions.sort_unstable();
         versions.get(self.count_majority() - 1).map_or(0, |version| version.0)
+    }
+
+    /// Returns the heaviest attested tip whose work a majority of the monitors has reached, with that work.
+    pub fn find_attested_tip(&self) -> Option<(ShortHash, Work)> {
+        let mut tips = Vec::from_iter(self.list_attestations().map(|own| &own.claim.tip));
+        tips.sort_by_key(|tip| Reverse(tip.header.work));
+        tips.get(self.count_majority() - 1).map(|tip| (shorten_hash(&tip.compute_hash()), tip.header.work))
     }
 
     /// Returns the number of monitors that mark `peer` as faulty, and the number that mark it at all.

@@ -133,6 +133,22 @@ fn a_sync_without_udp_or_with_monitors_waits_for_its_ticket_too() {
 }
 
 #[test]
+fn after_a_short_wait_the_attested_tip_is_fetched_with_the_claims() {
+    let peer = SimulatedPeer::from_queue(&HONEST, |now, _| to_duration(400).saturating_sub(now));
+    let add_monitors = |setup: &mut SyncSetup| *setup = setup.clone().with_monitors(&HONEST);
+    for record in run_syncs(vec![peer; LIST_LENGTH], 10, add_monitors) {
+        assert_adopts_honest_tip(&record);
+        let datagrams = list_datagrams(&record);
+        let [.., (update_time, DatagramRequest::Data { .. }), (relay_time, DatagramRequest::Relay { .. })] =
+            record.peers[record.outcome.entry.unwrap().peer].datagrams[..]
+        else {
+            panic!("{datagrams:?}")
+        };
+        assert!(update_time.abs_diff(relay_time) < to_duration(20), "{datagrams:?}");
+    }
+}
+
+#[test]
 fn a_wait_beyond_the_deadline_is_refused_at_once_with_its_due_time() {
     let peers = vec![build_queueing_peer(100); LIST_LENGTH];
     for record in [run_syncs(peers.clone(), 10, |_| {}), run_syncs(peers, 10, remember_blocked_udp)].concat()

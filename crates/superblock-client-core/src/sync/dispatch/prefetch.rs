@@ -1,4 +1,4 @@
-//! The update for the entry's own tip, which leaves together with the requests for claims. It is only held until the plan asks
+//! The update for the entry's or the monitors' tip, which leaves together with the requests for claims. It is only held until the plan asks
 //! for the proof of a claimed tip with that hash, so an entry cannot spend the header budget.
 
 use std::time::Duration;
@@ -16,13 +16,17 @@ use crate::{
     sync::plan::{Plan, ProofExtent},
 };
 
-/// Sends the request, if an entry has just named its tip by datagram.
+/// Sends the request, if an entry has just answered by datagram. An attested tip is newer than its hello reply, and outlasts a ticket.
 pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
     let evidence = state.verifier.evidence();
     let stored_tip = evidence.stored().map(|stored| shorten_hash(&stored.proof.tip().hash));
+    // After a long queue the relay is slow, so a new block would often waste the update.
+    let is_early = state.clock().elapsed() < BUSY_DELAY;
     let hint = state.list_entries().find_map(|endpoint| {
         let machine = state.table.get_machine(endpoint);
-        Some((endpoint, machine.greeting?.tip?.0)).filter(|_| machine.has_datagram_answer)
+        let greeting = machine.greeting.filter(|own| machine.has_datagram_answer && !own.is_catching_up)?;
+        let attested = evidence.find_attested_tip().filter(|_| machine.queued_at.is_none() && is_early);
+        Some((endpoint, attested.into_iter().chain(greeting.tip).max_by_key(|(_, work)| *work)?.0))
     });
     let Some((endpoint, tip)) = hint.filter(|(_, tip)| Some(*tip) != stored_tip) else { return };
     let part = Some((tip, build_update_part(evidence, evidence.get_stored_height().unwrap_or(0), u16::MAX)));
