@@ -94,7 +94,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [release-check-0.4](release-check-0.4.md) | The checks before release 0.4.0 | |
 | [release-check-0.5](release-check-0.5.md) | The checks before release 0.5.0 | |
 | [remaining-cpu](remaining-cpu.md) | What is left in the client's and the prover's CPU time | |
-| [request-timing](request-timing.md) | When to ask for the update, and the hedge delay | [relayed-claims](relayed-claims.md) |
+| [request-timing](request-timing.md) | When to ask for the update, the hedge delay, and the slowest 1% | [relayed-claims](relayed-claims.md) |
 | [scheduler](scheduler.md) | One scheduler for a call's requests, and the search for an entry | |
 | [second-verifier](second-verifier.md) | A second verifier, written from the protocol page | |
 | [security-holes](security-holes.md) | Holes found in the design and in the first implementation | |
