@@ -96,3 +96,30 @@ From 60 s the provers were over half idle. Moving phones by the load reports wou
 
 **What stands in the way.** The first hellos and their replies take about half of a prover, so any event that doubles them starts a collapse. A silent phone repeats its hello after 0.6 s, and a new one sends 2 and then 4, and connects.
 Under a fork, a prover's own computing doubles to 19%, which we have not profiled.
+
+## The silent phones
+
+**Questions for separate machines.** The one-core model has no slow machines, and another margin between the hellos and the limit. Which schedule of unanswered hellos survives the loss of two provers at the real size?
+Does a later hello to a witness with a shorter queue remove the tail?
+
+From here on, provers are 100 ms apart, and there are 64 generators. These provers handled 17,000 to 19,000 packets a second, of which the hellos and their replies took 11,000.
+Each group of rows is another set of machines. A run has 2 million phones in 20 s, and "killed" ends two provers for good at 10 s.
+
+| build | network | timeout s | verified | p99 s |
+|---|---|---|---|---|
+| 18183dd0 | monitors, killed | 75 | 9% | |
+| with at most 3 hellos and one SYN in 10 s | the same | 75 | 8% | |
+| with 4 hellos and one SYN | the same | 75 | 43% | |
+| 18183dd0 with [postponed hellos](scheduler.md#moving-to-a-shorter-queue) | no monitors | 75 | 49% | |
+| **b289dda1:** [2 tokens after a wait](scheduler.md#due-tickets), postponed hellos, [idle time for hellos](admission.md) | monitors, killed | 110 | 99.93% | 97 |
+| the same | no monitors | 110 | 99.93% | 103 |
+| **b49214ef:** also a calendar that does not shrink falsely, and the one window rule | no monitors | 110 | 100% | 69 |
+| the same | monitors, killed | 110 | 99.4% | 107 |
+| the same without postponed hellos | monitors, killed | 110 | 99.4% | 102 |
+
+The last three rows cover half of the generators. The first three changes of b289dda1 were not measured apart here.
+
+- **The hellos' schedule did not decide.** The collapse began when the first tickets came due during the surge, and due phones sustained it for 40 s.
+- With b289dda1, 1,100 to 1,700 due tickets a second were deferred again at each prover, to the end of its queue. We blamed the booking rate. The cause was a calendar that shrank and was booked twice.
+- Without monitors, one prover then fell behind at 36 s, and the full attempts of every sync that had drawn it kept it down with up to 88,000 packets a second. Only the monitors' marks can end that.
+- In the last two runs, phones with a late or lost ticket [drew without the marks](scheduler.md#the-draw-after-a-wait).
