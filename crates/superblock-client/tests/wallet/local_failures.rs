@@ -218,15 +218,15 @@ async fn a_sync_that_starts_offline_is_verified_on_a_network_without_tcp() {
     }
 }
 
-/// Fails each datagram while `is_denied`.
+/// Fails each datagram to a port while that `is_denied`.
 struct FirewalledSocket<F> {
     inner: Box<dyn DatagramSocket>,
     is_denied: F,
 }
 
-impl<F: Fn() -> bool + Send> DatagramSocket for FirewalledSocket<F> {
+impl<F: Fn(u16) -> bool + Send> DatagramSocket for FirewalledSocket<F> {
     fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
-        match (self.is_denied)() {
+        match (self.is_denied)(peer.port) {
             true => Err(io::ErrorKind::PermissionDenied.into()),
             false => self.inner.send_datagram(peer, datagram),
         }
@@ -237,7 +237,10 @@ impl<F: Fn() -> bool + Send> DatagramSocket for FirewalledSocket<F> {
     }
 }
 
-fn deny_datagrams(options: &mut ClientOptions, is_denied: impl Fn() -> bool + Copy + Send + Sync + 'static) {
+fn deny_datagrams(
+    options: &mut ClientOptions,
+    is_denied: impl Fn(u16) -> bool + Copy + Send + Sync + 'static,
+) {
     let open_socket = options.environment.datagram_socket.take().unwrap();
     options.environment.datagram_socket =
         Some(Arc::new(move || Box::new(FirewalledSocket { inner: open_socket(), is_denied })));
@@ -253,7 +256,7 @@ async fn a_firewall_that_blocks_the_wallet_after_the_first_answer_counts_against
         network.peers[0]
             .set_datagram_filter(move |_, reply| (!has_tcp && Instant::now() >= end_time).then_some(reply));
         let mut options = network.build_options();
-        deny_datagrams(&mut options, move || (start_time..end_time).contains(&Instant::now()));
+        deny_datagrams(&mut options, move |_| (start_time..end_time).contains(&Instant::now()));
         let dialer = options.environment.dialer.take().unwrap();
         options.environment.dialer =
             Some(Arc::new(move |peer| match has_tcp && Instant::now() >= end_time {
@@ -284,10 +287,44 @@ async fn a_dead_peer_times_out_behind_a_firewall_that_always_denies_one_carrier(
         let network = TestNetwork::new(8);
         network.peers[0].set_behavior(|_| Reaction::Ignore);
         let mut options = network.build_options();
-        deny_datagrams(&mut options, move || denies_udp);
+        deny_datagrams(&mut options, move |_| denies_udp);
         let ports = network.network_file.peers.iter().filter(|_| !denies_udp).map(|peer| peer.port);
         fail_connects(&mut options, ports.collect(), || io::ErrorKind::PermissionDenied.into());
         assert_eq!(find_adopted_height(&network, options).await, Some(TIP_HEIGHT), "denies_udp {denies_udp}");
+    }
+}
+
+/// Denies all packets to the first peer for `duration`. A connect then fails if it `reports_errors`, and otherwise stays pending.
+fn deny_first_peer(network: &TestNetwork, duration: Duration, reports_errors: bool) -> ClientOptions {
+    let (mut options, port) = (network.build_options(), network.network_file.peers[0].port);
+    let end_time = Instant::now() + duration;
+    let is_denied = move |other| other == port && Instant::now() < end_time;
+    deny_datagrams(&mut options, is_denied);
+    let dialer = options.environment.dialer.take().unwrap();
+    options.environment.dialer = Some(Arc::new(move |peer| match (is_denied(peer.port), reports_errors) {
+        (false, _) => dialer(peer),
+        (true, true) => Box::pin(async { Err(io::ErrorKind::PermissionDenied.into()) }),
+        (true, false) => Box::pin(std::future::pending()),
+    }));
+    options
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_passing_denial_of_only_the_honest_peer_lets_no_fork_win() {
+    for (round_trip_ms, longest_denial_ms, has_tcp) in
+        [(2500, 4000, true), (100, 12_000, true), (100, 12_000, false)]
+    {
+        for (denial_ms, reports_errors) in
+            (500..=longest_denial_ms).step_by(250).zip([false, true].into_iter().cycle())
+        {
+            let network = create_split_network(8);
+            *network.peers[0].round_trip.lock().unwrap() = Duration::from_millis(round_trip_ms);
+            let mut options = deny_first_peer(&network, Duration::from_millis(denial_ms), reports_errors);
+            let ports = Vec::from_iter((!has_tcp).then_some(network.network_file.peers[0].port));
+            fail_connects(&mut options, ports, || io::ErrorKind::ConnectionRefused.into());
+            let height = find_adopted_height(&network, options).await;
+            assert_ne!(height, Some(FORK_HEIGHT), "{denial_ms} ms, has_tcp {has_tcp}");
+        }
     }
 }
 
@@ -296,7 +333,7 @@ async fn a_dead_peer_causes_a_refusal_if_only_udp_becomes_denied_during_the_sync
     let (network, start_time) = (TestNetwork::new(8), Instant::now());
     network.peers[0].set_behavior(|_| Reaction::Ignore);
     let mut options = network.build_options();
-    deny_datagrams(&mut options, move || start_time.elapsed() >= Duration::from_millis(100));
+    deny_datagrams(&mut options, move |_| start_time.elapsed() >= Duration::from_millis(100));
     let client = network.open_with_options(options);
     let report = client.sync(TIMEOUT).await.unwrap();
     assert_eq!((report.result.unwrap_err().get_code(), report.stalled_peers), ("deadline", Vec::new()));
@@ -312,7 +349,7 @@ async fn a_peer_that_answers_only_datagrams_is_heard_after_a_denial_of_udp() {
     network.peers[0]
         .set_datagram_filter(move |_, reply| (start_time.elapsed() >= denial_end).then_some(reply));
     let mut options = network.build_options();
-    deny_datagrams(&mut options, move || (denial_start..denial_end).contains(&start_time.elapsed()));
+    deny_datagrams(&mut options, move |_| (denial_start..denial_end).contains(&start_time.elapsed()));
     let (dialer, honest_port) =
         (options.environment.dialer.take().unwrap(), network.network_file.peers[0].port);
     options.environment.dialer = Some(Arc::new(move |peer| match peer.port == honest_port {
