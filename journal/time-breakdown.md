@@ -96,3 +96,8 @@ From 60 s the provers were over half idle. Moving phones by the load reports wou
 
 **What stands in the way.** The first hellos and their replies take about half of a prover, so any event that doubles them starts a collapse. A silent phone repeats its hello after 0.6 s, and a new one sends 2 and then 4, and connects.
 Under a fork, a prover's own computing doubles to 19%, which we have not profiled.
+
+## The silent phones
+
+**Questions for separate machines.** The one-core model has a fifth of the real margin between the hellos and the limit, and no slow machines. Which schedule of unanswered hellos
+survives a power loss at the real size? Does a later hello to a witness with a shorter queue remove the tail?

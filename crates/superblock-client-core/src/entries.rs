@@ -76,6 +76,15 @@ pub(crate) struct EntrySearch {
     /// The factor for the backoff of the last hedge, unless that is one of the first.
     jitter: f64,
     rejected_machines: BTreeSet<Endpoint>,
+    /// The witnesses whose queues end well before the ticket is due, each with the driver's time of its hello. The next is last.
+    postponed_hellos: Vec<(Duration, Endpoint)>,
+}
+
+pub(crate) fn knob(index: usize) -> u64 {
+    static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
+        std::env::var("XK").unwrap_or("0,300,900,1500,4500,4,1,1950,0,0,3".into()).split(',').map(|v| v.parse().unwrap()).collect()
+    });
+    K[index]
 }
 
 impl EntrySearch {
@@ -98,6 +107,7 @@ impl EntrySearch {
             start_unix_time,
             jitter: 1.0,
             rejected_machines: BTreeSet::new(),
+            postponed_hellos: Vec::new(),
         }
     }
 
@@ -196,7 +206,7 @@ impl EntrySearch {
         let minimum_wait = (due_time - now).saturating_sub(REPORT_LAG) / 3;
         if due_time > latest_time {
             let minimum_wait = minimum_wait.max(latest_time.saturating_sub(now) / 4 * 3);
-            while self.skip_witness(requester.split_mut().0, now, minimum_wait) {
+            while self.skip_witness(requester.split_mut().0, now, minimum_wait).is_some() {
                 self.witness_count += 1;
             }
             // Silence is no evidence of an overload, so these hellos have no limit and are hedged.
@@ -212,9 +222,23 @@ impl EntrySearch {
             let asked_count = SECOND_HELLO_WAITS.iter().filter(|wait| due_time - queued_at > **wait).count();
             let limit = asked_count.min(SECOND_HELLO_WAITS.len().saturating_sub(self.hedge_count));
             while self.second_hello_count < limit
-                && self.skip_witness(requester.split_mut().0, now, minimum_wait)
+                && let Some((witness, wait)) = self.skip_witness(requester.split_mut().0, now, minimum_wait)
             {
                 self.second_hello_count += 1;
+                self.postponed_hellos.push((now + wait.max(REPORT_LAG), witness));
+                self.postponed_hellos.sort_by_key(|(time, _)| std::cmp::Reverse(*time));
+            }
+            let latest_hello_time = due_time.saturating_sub(Duration::from_secs(knob(9)) + (due_time - queued_at) / 8);
+            self.postponed_hellos.retain(|(time, _)| *time < latest_hello_time && knob(9) > 0);
+            if let Some((_, witness)) = self.postponed_hellos.pop_if(|(time, _)| *time <= now) {
+                let middle_time = (now + due_time) / 2;
+                self.postponed_hellos.iter_mut().for_each(|(time, _)| *time = middle_time.max(*time));
+                self.cancel_hellos(requester);
+                self.order.select_next(witness);
+                self.second_hello_count = limit.saturating_sub(1);
+            }
+            if let Some((time, _)) = self.postponed_hellos.last() {
+                scheduler.wake_at(requester.split_mut().1.timeouts_mut().clock().now() + (*time - now));
             }
             if self.second_hello_count < limit
                 && self.send_hellos(requester, scheduler, deadline, Some((due_time - now) / 2))
@@ -239,13 +263,13 @@ impl EntrySearch {
     }
 
     /// Leaves out the next machine of the order if its load report has at least `minimum_wait`. Returns whether it has.
-    fn skip_witness(&mut self, table: &mut RequestTable, now: Duration, minimum_wait: Duration) -> bool {
-        let Some(&witness) = self.list_unasked_machines(table, 1).first() else { return false };
+    fn skip_witness(&mut self, table: &mut RequestTable, now: Duration, minimum_wait: Duration) -> Option<(Endpoint, Duration)> {
+        let witness = *self.list_unasked_machines(table, 1).first()?;
         let wait = table.take_load_report(witness.peer).and_then(|report| {
             report
                 .verify(self.signing_keys.get(witness.peer)?.as_ref()?, self.start_unix_time? + now.as_secs())
         });
-        wait.filter(|wait| *wait >= minimum_wait).inspect(|_| self.order.record_choice(witness)).is_some()
+        wait.filter(|wait| *wait >= minimum_wait).inspect(|_| self.order.record_choice(witness)).map(|wait| (witness, wait))
     }
 
     fn list_unasked_machines(&self, table: &RequestTable, count: usize) -> Vec<Endpoint> {
@@ -283,7 +307,7 @@ impl EntrySearch {
         let compute_backoff = |hedge_count: usize| {
             let hedge_count = hedge_count + usize::from(is_sparse) * hedge_count.saturating_sub(3);
             let index = hedge_count.min(BACKOFF_MILLISECONDS.len() - 1);
-            let backoff = Duration::from_millis(BACKOFF_MILLISECONDS[index] << (hedge_count - index).min(16));
+            let backoff = Duration::from_millis(knob(index) << (hedge_count - index).min(16));
             // The first hedges leave a short timeout room for a newer list and a second sync.
             if hedge_count > 2 {
                 backoff.min(deadline / 3).mul_f64(self.jitter)
@@ -294,7 +318,7 @@ impl EntrySearch {
         let (count, service_time) = match (wait_limit, is_new) {
             (Some(_), _) => (1, Duration::ZERO),
             (None, true) => {
-                ((ids.len() + 1).min(FAST_SEARCH_COUNT), compute_backoff(self.hedge_count.saturating_sub(1)))
+                ((ids.len() + 1).min(knob(5) as usize), compute_backoff(self.hedge_count.saturating_sub(knob(6) as usize)))
             }
             (None, false) => {
                 (1 + usize::from(ids.len() == 2 && has_replicas), compute_backoff(self.hedge_count))

@@ -114,6 +114,12 @@ impl EntryOrder {
         self.position = position.map_or(self.position, |position| position + 1);
     }
 
+    /// Makes the node of `endpoint` the next candidate.
+    pub(crate) fn select_next(&mut self, endpoint: Endpoint) {
+        self.record_choice(endpoint);
+        self.position += self.nodes.len() - 1;
+    }
+
     /// Advances the choice of each node's machine by `count`.
     pub(crate) fn skip_replicas(&mut self, count: usize) {
         self.replica_offset += count;

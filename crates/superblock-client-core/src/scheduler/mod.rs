@@ -389,7 +389,7 @@ impl Scheduler {
     ) {
         let timeouts = protocol.timeouts_mut();
         table.budget().bucket.remove_tokens(get_client_time(table, timeouts), token_count);
-        let timeout = CONNECT_TIMEOUT * (1 << (self.abandoned_connect_count / 3).min(3));
+        let timeout = Duration::from_millis(crate::entries::knob(7)) * (1 << (self.abandoned_connect_count / 3).min(3));
         self.schedules.entry(id).or_default().connect_deadline = Some(timeouts.clock().now() + timeout);
         table.send(protocol, id, Carrier::Stream);
     }
@@ -398,7 +398,7 @@ impl Scheduler {
     fn adds_carrier(&mut self, table: &RequestTable, need: &Need<'_>) -> bool {
         let loss_count = if need.priority == Priority::Once { 0 } else { self.count_losses(need) };
         let is_udp_proven =
-            (self.profile.has_used_datagrams || table.has_datagram_answer()) && !table.has_fallback_answer();
+            (self.profile.has_used_datagrams || crate::entries::knob(8) > 0 || table.has_datagram_answer()) && !table.has_fallback_answer();
         self.repeat_count += u32::from(loss_count > 0);
         self.scattered_count +=
             u32::from(loss_count > 0 && !table.has_had_ticket() && !table.has_fallback_answer());
@@ -414,7 +414,7 @@ impl Scheduler {
                 BUSY_CARRIER_LOSS_COUNT - 2 * u32::from(is_hedge)
             }
             (false, false, _) | (false, true, true) => 1,
-            (true, true, true) => CARRIER_LOSS_COUNT - 1,
+            (true, true, true) => crate::entries::knob(10) as u32 - 1,
             _ => CARRIER_LOSS_COUNT,
         };
         let is_due = loss_count > u32::from(is_udp_proven)
