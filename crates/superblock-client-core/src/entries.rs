@@ -82,7 +82,7 @@ pub(crate) struct EntrySearch {
 
 pub(crate) fn knob(index: usize) -> u64 {
     static K: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-        std::env::var("XK").unwrap_or("0,300,900,1500,4500,4,1,1950,0,0,3".into()).split(',').map(|v| v.parse().unwrap()).collect()
+        std::env::var("XK").unwrap_or("0,300,900,1500,4500,4,1,1950,0,0,3,8".into()).split(',').map(|v| v.parse().unwrap()).collect()
     });
     K[index]
 }
@@ -253,6 +253,9 @@ impl EntrySearch {
             self.hello_ids.iter().map(|id| scheduler.find_late_time(table, timeouts, *id, service_time));
         if !scheduler.is_due(timeouts, late_times.max().unwrap_or_default()) {
             return Admission::Pending;
+        }
+        if due_time - queued_at > SECOND_HELLO_WAITS[1] {
+            table.budget().bucket.record_overload(table.budget().start_time + now);
         }
         self.cancel_hellos(requester);
         if due_time > latest_time {
