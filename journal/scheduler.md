@@ -134,3 +134,36 @@ After the faults, syncs kept up their full attempts until their deadlines, altho
 
 We suspect that the remaining 35 s are the catch-up of the node with the empty disk, on a tenth of a core. Until then, the traces show several audit requests for each sync. The syncs that arrive meanwhile mostly refuse with `overloaded`, and with too long a `retry_after_ms`.
 Twenty nodes on one core at 400 syncs/s, beside compilers, had only 94% verified within 10 s a minute after such faults.
+
+## Due tickets
+
+**Problem.** On [separate machines](time-breakdown.md#the-silent-phones), a collapse lasted 40 s beyond the last arrival, even with only 4 packets for each silent hello. A prover still received 24,000 packets a second.
+Its tickets came due at about 2,500 a second, and each of those phones then spent its 8 tokens. We had tuned the hellos for two days, and the load was elsewhere.
+
+A phone that has accepted a wait of over 1.8 s has heard it from three machines, or from one and silence. So unlike a phone without an answer, it can take further silence for an overload at no cost to the other cases.
+Its bucket now holds 2 tokens, and their interval doubles.
+
+One run each of `scripts/measure-overload --quick` at 240 calls/s times the factor, beside compilers. All rows have the postponed hellos below. The earlier wallet verified 35% to 100% at 5 times with monitors, and 3% without UDP.
+
+| wallet | load | verified | p99 s |
+|---|---|---|---|
+| 1 token, and the sparser hellos | 6 times, monitors | 99.75% | 81 |
+| 1 token | 6 times, monitors | 99.86% | 56 |
+| **2 tokens** | 6 times, monitors | 100% | 36 |
+| 1 token | 5 times, a tenth without UDP | 100% | 31 |
+| 1 token | 8 times, monitors | 48% | |
+
+**Rejected: sparser hellos.** They gave a new phone the returning one's schedule, at most 2 hellos in a hedge, one SYN for each connect, and 9 s before the fifth hello. On the cluster they verified 43% instead of 9%, and a
+still sparser schedule 8%, so they did not decide. They failed 28 tests of what users see: blocked UDP took 4.4 s instead of 2, and old lists and outages caused refusals. Commit EXPERIMENT has them behind a variable.
+
+### Moving to a shorter queue
+
+Provers differ by a factor of 1.5, and a phone stayed with its first ticket, so the slowest prover finished 20 s after the median one.
+
+| option | result |
+|---|---|
+| Ask a witness with a shorter report at once | Not built. Reports lag by seconds, so phones would herd, and each hello of a surge takes the slack that prevents a collapse. |
+| **Ask it when its reported queue ends, and the other one halfway to the ticket** | Built. The hello has a limit, so a busy witness ignores it. It needs a gain of 3 s and an eighth of the wait. |
+| One more hello at each further wait | It was always ignored, and with the deferrals made 25% of a prover's packets. A long wait now postpones it to its middle. |
+
+A replayed report now holds a phone for its own wait, and no longer for three times that. The gain of these hellos alone was not measured: the only cluster run with nothing else collapsed.

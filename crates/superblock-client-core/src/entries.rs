@@ -79,7 +79,7 @@ pub(crate) struct EntrySearch {
     /// The factor for the backoff of the last hedge, unless that is one of the first.
     jitter: f64,
     rejected_machines: BTreeSet<Endpoint>,
-    /// The skipped witnesses, each after the driver's time of its hello.
+    /// The machines that are asked for a shorter wait later, each after the driver's time for that.
     postponed_hellos: BTreeSet<(Duration, Endpoint)>,
 }
 
@@ -194,9 +194,20 @@ impl EntrySearch {
         scheduler.wake_at(link_time + (due_time - now));
         let ticket_count =
             table.machines().values().filter(|machine| machine.get_due_time(now).is_some()).count();
+        let latest_hello_time = due_time.saturating_sub(MINIMUM_GAIN + (due_time - queued_at) / 8);
         if std::mem::replace(&mut self.due_time, due_time) <= now {
-            self.second_hello_count = self.second_hello_count.min(SECOND_HELLO_WAITS.len() - 1);
             self.postponed_hellos.clear();
+            // A further wait gets one more hello. The other queues have been as long, so it is of more use later.
+            let hello_time = now + (due_time - now).min(now) / 2;
+            if self.second_hello_count >= SECOND_HELLO_WAITS.len()
+                && now >= REPORT_LAG
+                && hello_time < latest_hello_time
+            {
+                let machines = self.list_unasked_machines(table, 1);
+                self.postponed_hellos.extend(machines.into_iter().map(|endpoint| (hello_time, endpoint)));
+            } else {
+                self.second_hello_count = self.second_hello_count.min(SECOND_HELLO_WAITS.len() - 1);
+            }
             self.cancel_hellos(requester);
         }
         let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
@@ -224,7 +235,8 @@ impl EntrySearch {
                 self.second_hello_count += 1;
                 self.postponed_hellos.insert((now + wait.max(REPORT_LAG), witness));
             }
-            if let Some(witness) = self.take_postponed_hello(now, due_time, queued_at) {
+            self.postponed_hellos.retain(|(time, _)| *time < latest_hello_time);
+            if let Some(witness) = self.take_postponed_hello(now, due_time) {
                 self.cancel_hellos(requester);
                 self.order.select_next(witness);
                 self.second_hello_count = limit.saturating_sub(1);
@@ -274,16 +286,9 @@ impl EntrySearch {
         Some((witness, wait))
     }
 
-    /// Returns the witness whose hello is due. Later arrivals may have extended its queue, so the other one follows after half of the
+    /// Returns the machine whose hello is due. Later arrivals may have extended its queue, so the other one follows after half of the
     /// remaining wait.
-    fn take_postponed_hello(
-        &mut self,
-        now: Duration,
-        due_time: Duration,
-        queued_at: Duration,
-    ) -> Option<Endpoint> {
-        let latest_time = due_time.saturating_sub(MINIMUM_GAIN + (due_time - queued_at) / 8);
-        self.postponed_hellos.retain(|(time, _)| *time < latest_time);
+    fn take_postponed_hello(&mut self, now: Duration, due_time: Duration) -> Option<Endpoint> {
         let (_, witness) = self.postponed_hellos.extract_if(.., |(time, _)| *time <= now).next()?;
         let others =
             self.postponed_hellos.iter().map(|&(time, other)| (time.max((now + due_time) / 2), other));

@@ -208,7 +208,7 @@ impl RequestTable {
     }
 
     /// Holds the requests to `endpoint` that need admission until `ticket` is due, and discards the time that they have counted.
-    pub(super) fn record_ticket(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint, ticket: Ticket) {
+    pub(crate) fn record_ticket(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint, ticket: Ticket) {
         let (machine, now) = (self.machines.entry(endpoint).or_default(), timeouts.clock().elapsed());
         machine.wait_count += u32::from(machine.get_due_time(now).is_none());
         let minimum_wait = match machine.wait_count.checked_sub(2) {

@@ -366,6 +366,21 @@ fn a_witness_with_a_shorter_queue_is_asked_when_that_ends() {
 }
 
 #[test]
+fn a_further_wait_costs_one_hello_which_a_long_one_postpones() {
+    for (wait_ms, expected_time) in [(3000, 20_200), (16_000, 28_200), (22_000, 30_300)] {
+        let mut driver = Driver::new(TrafficBudget::default());
+        driver.seek_entry(100);
+        let entry = driver.answer_hello(20_000);
+        assert_eq!(driver.seek_entry(20_100), Admission::Admitted(entry));
+        driver.actions.clear();
+        let Client { table, protocol } = &mut driver.client;
+        table.record_ticket(&mut protocol.0, entry, build_status(wait_ms).ticket);
+        assert_eq!(driver.seek_entry(u64::from(wait_ms) + 1), Admission::Admitted(entry));
+        assert_eq!(driver.list_datagram_times(), [expected_time], "{wait_ms} ms");
+    }
+}
+
+#[test]
 fn after_a_long_wait_an_unanswered_request_is_repeated_rarely() {
     for (wait_ms, expected_counts) in [(400, 6..20), (20_000, 3..6)] {
         let mut driver = Driver::new(TrafficBudget::default());
