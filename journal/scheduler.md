@@ -154,7 +154,7 @@ One run each of `scripts/measure-overload --quick` at 240 calls/s times the fact
 | 1 token | 8 times, monitors | 48% | |
 
 **Rejected: sparser hellos.** They gave a new phone the returning one's schedule, at most 2 hellos in a hedge, one SYN for each connect, and 9 s before the fifth hello. On the cluster they verified 43% instead of 9%, and a
-still sparser schedule 8%, so they did not decide. They failed 28 tests of what users see: blocked UDP took 4.4 s instead of 2, and old lists and outages caused refusals. Commit EXPERIMENT has them behind a variable.
+still sparser schedule 8%, so they did not decide. They failed 28 tests of what users see: blocked UDP took 4.4 s instead of 2, and old lists and outages caused refusals. Commit 9c61ef50 has them behind a variable.
 
 ### Moving to a shorter queue
 
