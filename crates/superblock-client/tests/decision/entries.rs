@@ -7,7 +7,7 @@ use superblock_client_core::sync::{Transport, WebSocketUse};
 use superblock_simulator::{FOREVER, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
     adversary::{AttestationFault, RelayFault},
-    chains::build_false_claim,
+    chains::{build_branch, build_false_claim},
 };
 
 use crate::{datagrams::setup::set_up_both_clients, fixture::*};
@@ -164,6 +164,47 @@ fn a_sync_behind_a_firewall_needs_the_marks_against_a_fork() {
             } else {
                 let setup = add_firewall(setup.with_probing_monitors(&HONEST), firewall);
                 assert_adopts_within(&setup, 3000, &format!("{firewall:?}"));
+            }
+        }
+    }
+}
+
+/// Only `peers[sibling_index]` claims a sibling of the other peers' tip. The entry has either tip, or only their parent, until
+/// a block extends one of them.
+#[test]
+fn a_sync_behind_a_firewall_asks_the_entry_again_if_it_lacks_a_claimed_tip() {
+    let height = HONEST.tip().height;
+    let provers =
+        [HONEST.clone(), build_branch(&HONEST, height - 1, 1, 0), build_branch(&HONEST, height - 1, 0, 0)];
+    assert!(provers[1].tip().work == HONEST.tip().work && provers[1].tip() != HONEST.tip());
+    // Behind a proxy, a dropping firewall delays the first claims by 5 s.
+    let links = [
+        (Transport::Datagrams, Firewall::Rejecting, 2000, 8000),
+        (Transport::Datagrams, Firewall::Dropping, 2000, 8000),
+        (Transport::Proxy, Firewall::Rejecting, 2000, 25_000),
+        (Transport::Proxy, Firewall::Dropping, 7500, 40_000),
+    ];
+    for (transport, firewall, block_milliseconds, limit_milliseconds) in links {
+        for (sibling_index, winner_index) in [(0, 0), (0, 1), (3, 0), (3, 1)] {
+            let extension = build_branch(&provers[winner_index], height, 1, 77);
+            let nodes = provers.each_ref().map(|prover| {
+                SimulatedPeer::from_tip_change(prover, to_duration(block_milliseconds), &extension)
+            });
+            for (entry_index, entry) in nodes.iter().enumerate() {
+                let mut setup = SyncSetup::new(&HONEST, vec![nodes[0].clone(); 10]).with_monitors(&HONEST);
+                (setup.peers[sibling_index], setup.entries) = (nodes[1].clone(), vec![entry.clone()]);
+                setup.monitors.iter_mut().for_each(|monitor| monitor.node = nodes[0].clone());
+                setup.options.transport = transport;
+                let record = add_firewall(setup, firewall).run_sync();
+                let result = record.outcome.result.as_ref().map(|chain| chain.tip());
+                let expected_tips = [&provers[0], &provers[1], &extension].map(|prover| prover.tip());
+                assert!(
+                    result.is_ok_and(|tip| expected_tips.contains(&tip))
+                        && record.elapsed <= to_duration(limit_milliseconds),
+                    "{transport:?}, {firewall:?}, sibling_index {sibling_index}, winner_index {winner_index}, \
+                     entry_index {entry_index}: {result:?} after {:?}",
+                    record.elapsed
+                );
             }
         }
     }

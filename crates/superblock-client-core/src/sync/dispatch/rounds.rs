@@ -104,7 +104,17 @@ pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan
             && !state.is_disputed(tip)
             && !timed_ids.iter().chain(&other_ids).any(|id| state.is_in_flight(*id));
     }
+    if state.reaches_only_websockets() {
+        let failures = state.machines.values().flat_map(|machine| &machine.unserved_tips);
+        let retry_times = failures.map(|(_, time)| *time + BLOCK_RELAY_DURATION);
+        retry_times.filter(|time| *time > state.now()).for_each(|time| scheduler.wake_at(time));
+    }
     needs_entry
+}
+
+/// Returns whether `endpoint` is probably behind a firewall. Its connects can hang, so no other round waits for its rounds.
+fn is_firewalled(state: &SyncState, endpoint: Endpoint) -> bool {
+    !state.table.is_websocket(endpoint) && state.reaches_only_websockets()
 }
 
 /// Returns whether the rounds about `tip` to `endpoint` are not repeated. On a loaded network, the tokens are kept from the
@@ -226,8 +236,9 @@ fn has_timely_request(
     plan: &Plan,
     is_selected: impl Fn(Endpoint, Purpose) -> bool,
 ) -> bool {
-    let mut requests =
-        state.list_requests().filter(|(_, entry, purpose)| is_selected(entry.endpoint, *purpose));
+    let mut requests = state.list_requests().filter(|(_, entry, purpose)| {
+        is_selected(entry.endpoint, *purpose) && !is_firewalled(state, entry.endpoint)
+    });
     requests.any(|(id, entry, purpose)| {
         // A busy machine's lost round is first repeated, because another one would have to admit the sync.
         let is_lost = entry.flight_count > 0
@@ -258,7 +269,11 @@ fn count_refuted_claimants(evidence: &Evidence, tip: TipIndex) -> usize {
 /// each round. An audit is too costly to repeat without one.
 fn find_hedge_time(state: &SyncState, tip: TipIndex) -> Duration {
     let rounds = state.list_requests().filter(|(_, entry, purpose)| {
-        is_round_for(*purpose, tip) && entry.is_sent() && !entry.has_datagram_failure && !entry.has_failed()
+        is_round_for(*purpose, tip)
+            && entry.is_sent()
+            && !entry.has_datagram_failure
+            && !entry.has_failed()
+            && !is_firewalled(state, entry.endpoint)
     });
     let (count, is_audit) =
         (rounds.clone().count(), !state.evidence().get_tip(tip).unanswered_points().is_empty());
@@ -343,6 +358,7 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
                 && !evidence.is_recent_ancestor(tip, other)
         };
         (
+            is_firewalled(state, *endpoint),
             // An entry that has served a heavier fork has left the chain of `tip`.
             claim.is_none() && list_served_tips(state, *endpoint).any(is_heavier_fork),
             !(state.table.has_idle_connection(*endpoint) && state.has_datagram_answer()),
@@ -363,6 +379,8 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
     let machine_count = match machines.first().map(|(_, endpoint)| state.get_machine(*endpoint)) {
         // A challenge is small, and its failure refutes a claimant.
         _ if find_challenge(state.evidence(), tip).is_some() => usize::MAX,
+        // No entry is left, and a rival tip is examined only once every claimant of `tip` has been slow.
+        Some(_) if is_firewalled(state, machines[0].1) => usize::MAX,
         Some(best) if !best.is_slow && !best.answered_rounds.is_empty() => 1,
         // Each round has its own timeout, so a slow machine waits for what prompt ones will add to it.
         Some(best) if best.is_slow && has_timely_request(state, plan, is_prompt_round) => 0,
@@ -407,7 +425,7 @@ fn open_tip_rounds(state: &mut SyncState, plan: &Plan, tip: TipIndex, query: &Qu
             );
             continue;
         }
-        let is_trial = has_wrong_reply && answered_rounds.is_empty();
+        let is_trial = (has_wrong_reply && answered_rounds.is_empty()) || is_firewalled(state, endpoint);
         let is_at_round_limit = answered_rounds.is_empty()
             && state.list_requests().filter(|(.., purpose)| is_round_for(*purpose, tip)).count()
                 >= FULL_ROUND_LIMIT;
