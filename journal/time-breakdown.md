@@ -123,3 +123,73 @@ The last three rows cover half of the generators. The first three changes of b28
 - With b289dda1, 1,100 to 1,700 due tickets a second were deferred again at each prover, to the end of its queue. We blamed the booking rate. The cause was a calendar that shrank and was booked twice.
 - Without monitors, one prover then fell behind at 36 s, and the full attempts of every sync that had drawn it kept it down with up to 88,000 packets a second. Only the monitors' marks can end that.
 - In the last two runs, phones with a late or lost ticket [drew without the marks](scheduler.md#the-draw-after-a-wait).
+
+## Third table: ec52111d, the code of 0.5.0
+
+One later fix concerns only wallets that reach nothing but a WebSocket. All runs of this section are on one set of machines, once each.
+
+**The limit.** At 48,000 syncs a second these provers handled 22,900 packets a second while 10% idle: 44 µs each, of which the node's process takes 6.5. A sync with its ticket has 10.9 packets, and 13.3 with monitors.
+So 2 million phones need 47 s from the first arrival, 58 s with monitors, and 63 s if two provers stop at 10 s. The least p99 is 20 s less. Fewer packets would need a smaller update, which is about 5 of them.
+
+| 2 million phones in 20 s, timeout 120 s | verified | median s | p99 s | least p99 s | target s |
+|---|---|---|---|---|---|
+| no monitors | 100% | 30 | **54** | 27 | 45 |
+| 3 monitors | 100% | 38 | **64** | 38 | 45 |
+| 3 monitors, and two provers lose power at 10 s | 99.997% | 40 | **74** | 43 | 60 |
+
+`superblock check` read all 2,000,261 syncs of the last run with the nodes' event logs, and found no violation. It did not get the disks. The other runs had only the generator's own checks.
+
+With monitors:
+
+| phase | 50% by s | 90% by s | last by s | typical sync s | slowest 1% s |
+|---|---|---|---|---|---|
+| lag | 10.0 | 18.0 | 20.1 | 0.00 | 0.00 |
+| queue | 47.6 | 71.1 | 92.6 | 37.2 | 69.8 |
+| claims | 48.3 | 71.8 | 93.4 | 0.77 | 1.00 |
+| data | 48.4 | 71.9 | 94.3 | 0.13 | 0.12 |
+
+| until 90%, in % of the CPU time | computing | own system calls | tunnel | taken by the host | disk | idle | packets/s in, out |
+|---|---|---|---|---|---|---|---|
+| 20 provers | 7.5 | 6.5 | 47 | 12.5 | 0 | 26 | 6,000, 11,000 |
+| 3 monitors | 3.5 | 1.3 | 9 | 1 | 0 | 86 | 300, 300 |
+| 8 of 64 generators | 22 | 5 | 7 | 3 | 0 | 64 | 3,300, 1,800 |
+
+**The last phones were last because of their tickets.** Provers finished between 67 and 90 s, and without monitors between 42 and 76 s. After the power loss, the slowest 1% also spent 32 s on claims: probably their entry had died, and they had few tokens to find another.
+
+### Capacity
+
+Each run lasts 10 s, with a timeout of 10 s. A cell has the p99 in seconds, and the verified share if that is below 100%.
+
+| offered/s | 0.5.0 | with monitors | Zipf | 0.4.0 | 0.4.0, Zipf |
+|---|---|---|---|---|---|
+| 10,000 | | | | | 1.50 |
+| 15,000 | | | | | 97.2% |
+| 17,000 | | | | 0.90 | |
+| 20,000 | | 0.95 | 0.94 | 1.20 | 4.8, 99.99% |
+| 25,000 | | | | 5.9, 99.98% | |
+| 30,000 | 0.81 | | 5.2 | 84% | |
+| 32,000 | | 2.25 | | | |
+| 35,000 | 1.42 | | | | |
+| 40,000 | 1.35 | | | | |
+| 48,000 | 5.1, 99.98% | | | | |
+
+### Two collapses
+
+| run | 0.5.0 | 0.4.0 |
+|---|---|---|
+| 7 peers serve the fork from each generator's loopback, no monitors, timeout 20 s: 5,000/s | **88%** | 100%, p99 1.2 s |
+| the same, 9,000/s | **57%** | 100%, p99 5.0 s |
+| 90 one-core entries, 80 generators, 100,000/s for 15 s, timeout 30 s | **30%** | |
+| the same with monitors; some generators started 10 s late | **1%** | |
+
+- **Under the fork, one prover failed in both runs: the miner.** It received up to 35,000 packets a second at 5,000 syncs a second, and the others 2,000 to 5,000. Most refusals were `silent_higher_claim`.
+  We infer that it claimed a new block, that the syncs which had drawn it all audited that tip there, and that it then lacked the CPU time to pass the block on. We did not trace that.
+- **The entries served 100,000 syncs a second for 4 s,** at 0.4 s each and 45% idle. Then connects reached the peers, the relays omitted the starved ones, and each peer got 50,000 packets a second.
+  We do not know the trigger: the reorg came at that time, the generators lagged by seconds, and some links to one peer were reported as silent. An earlier build had survived with 60 entries and monitors.
+
+## What stands in the way
+
+1. **Direct attempts have no admission.** A window needs them, so their load is the whole network's rate of syncs times about 4 packets for each silent peer. That exceeds what one peer can receive, so a peer that lags once stays down, and entries make it worse.
+   Marks end it only if they come before the other peers fail. Trusting the monitors' floor in place of the window under load would end it, but changes promise 2.
+2. **Provers are 26 to 31% idle.** The gate books low, because overbooking collapsed the network. That slack is about half of the gap to the limit.
+3. **Phones do not move to a shorter queue,** which is the other half. Later hellos cost more than they gained.
