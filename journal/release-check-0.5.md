@@ -1,7 +1,7 @@
 # The checks before release 0.5.0
 
 A model ran them on one machine while the last changes landed, so each row names its commit. Compilers kept all cores busy meanwhile.
-The scenarios, `measure-adversaries` and the million simulated syncs of `scripts/check-release` are not part of this record.
+The [scenarios, adversaries and cases](#scenarios-adversaries-and-cases) ran afterwards. The million simulated syncs of `scripts/check-release` are not part of this record.
 
 | check | commit | result |
 |---|---|---|
@@ -12,6 +12,35 @@ The scenarios, `measure-adversaries` and the million simulated syncs of `scripts
 | `cargo install --locked`, with `--path` and with `--git file://...` | e2abf30e | Both installed, but only with `--debug` and no optimization. |
 
 Every tool of these checks could be installed. After the demo's build, `cargo install` compiles most dependencies again, because one package selects other features than the workspace.
+
+## Scenarios, adversaries and cases
+
+A model that wrote none of the product ran each check once, with the release build of ec52111d. A later fix for wallets that reach only a WebSocket entry was not in it.
+Each timed check had 4 to 8 cores, where `scripts/check-release` gives a scenario 8 of 32. Another job may have used 3 of the cores of 16 scenarios and 5 strategies. **No check found a violation or a wrong tip.**
+
+| check | result |
+|---|---|
+| the demo, 36 scenarios and 4 of them with a quorum | 34 of 41 passed, with 0 violations in 4.9 million checks |
+| `measure-adversaries --batches 4`, for each of the 19 strategies | 204 missed targets in 6,384 syncs |
+| the 6 cases of overloads and of 1,000 nodes | All passed, also `collapse_after_faults` and `recovery_starves_under_overload`. |
+| the other 110 cases, several at once | 105 passed. Five stop at a precondition that a fix has removed. |
+| the 5 scenarios of earlier bugs | All passed. |
+
+Not run: batches 5 to 8 of `measure-adversaries`, whose hostile peers share one fork. The cases are not part of this repository, and those that import the Python package used that of 6d520c90.
+
+| missed | measured | bound | likely cause |
+|---|---|---|---|
+| `distant-honest-peer` | 3 of 10 syncs refused, and 6 with a quorum | 0 | See below. |
+| `monitors-dead-peers`, `monitors-compromised` | p99 of 1.06 and 1.12 s | 1 s | a dead first entry |
+| `request-flood` | p99 of 2.01 s, and 2.06 s with a quorum | 2 s | The floods shared 6 cores with the nodes. |
+| `hostile-third-default` | 1 `deadline` in 509 syncs, beside 356 expected refusals | 0 | On 4 cores, the generator lagged by 1.4 s. |
+| adversaries: memory | 16.6 to 19.5 MB, in all 76 devnets | 16 MB | [mapped pages of the executable](fork-capacity.md#the-misses-of-measure-adversaries) |
+| adversaries: no honest peer | 124 syncs took 20 to 45 s, and one ended in `deadline` | 20 s | Late peers answer within each timeout. |
+| adversaries: a list of 8 | `close-race` had 2 `deadline` with a late honest peer, and `hidden-fork-point` 1 `close_race` | 0 | not traced |
+
+**`distant-honest-peer` is a regression.** Release 0.4.0 verified all 10 syncs in 23.5 s, with and without a quorum. Commit 18183dd0 refused 4 and 2.
+In a further run with a history, 3 syncs refused with `silent_higher_claim` after 15 to 21 s, with about half of the usual headers, and 7 verified in 21 to 34 s. We suspect that a round to the honest peer stalls, but did not trace it.
+CI runs this scenario only at 110,000 blocks.
 
 ## Formats and interfaces
 
