@@ -16,7 +16,7 @@ Every tool of these checks could be installed. After the demo's build, `cargo in
 ## Scenarios, adversaries and cases
 
 A model that wrote none of the product ran each check once, with the release build of ec52111d. A later fix for wallets that reach only a WebSocket entry was not in it.
-Each timed check had 4 to 8 cores, where `scripts/check-release` gives a scenario 8 of 32. Another job may have used 3 of the cores of 16 scenarios and 5 strategies. **No check found a violation or a wrong tip.**
+Each timed check had 4 to 8 cores, where `scripts/check-release` gives a scenario 8 of 32. Another job shared 3 of the cores of about 10 scenarios, among them `hostile-third-default` and `distant-honest-peer` without a quorum. **No check found a violation or a wrong tip.**
 
 | check | result |
 |---|---|
@@ -33,7 +33,7 @@ Not run: batches 5 to 8 of `measure-adversaries`, whose hostile peers share one 
 | `distant-honest-peer` | 3 of 10 syncs refused, and 6 with a quorum | 0 | See below. |
 | `monitors-dead-peers`, `monitors-compromised` | p99 of 1.06 and 1.12 s | 1 s | a dead first entry |
 | `request-flood` | p99 of 2.01 s, and 2.06 s with a quorum | 2 s | The floods shared 6 cores with the nodes. |
-| `hostile-third-default` | 1 `deadline` in 509 syncs, beside 356 expected refusals | 0 | On 4 cores, the generator lagged by 1.4 s. |
+| `hostile-third-default` | 1 `deadline` in 509 syncs, beside 356 expected refusals | 0 | On 4 shared cores, the generator lagged by 1.4 s. |
 | adversaries: memory | 16.6 to 19.5 MB, in all 76 devnets | 16 MB | [mapped pages of the executable](fork-capacity.md#the-misses-of-measure-adversaries) |
 | adversaries: no honest peer | 124 syncs took 20 to 45 s, and one ended in `deadline` | 20 s | Late peers answer within each timeout. |
 | adversaries: a list of 8 | `close-race` had 2 `deadline` with a late honest peer, and `hidden-fork-point` 1 `close_race` | 0 | not traced |
