@@ -1,11 +1,11 @@
 # Checking the promises of 0.5 on real processes
 
-A model that wrote none of the code recorded wallets while links and nodes failed. It found three ways to a lighter fork, which are fixed, and two causes of refusals, which are open.
-On the final code (e109a923), a fork won only without monitors, within the two limits that [security.md](../docs/security.md#timeouts) states.
+Models that wrote none of the code recorded wallets while links and nodes failed. The first check found three ways to a lighter fork, which are fixed, and two causes of refusals, which are open.
+The last check ran ec52111d at 4 million blocks, and a sample on c38145c8. It found no lost block. A lighter fork won only against an unheard honest peer, without correct monitors, as [security.md](../docs/security.md#threat-model) states.
 
 ## Method
 
-The network had 17 honest peers, 7 on a fork or stalling, 3 monitors, and one entry with 3 machines and a WebSocket. The chain had 20,000 blocks, and a new one every 2 s.
+The network had 17 honest peers, 7 on a fork or stalling, 3 monitors, and one entry with 3 machines and a WebSocket. The chain had 20,000 blocks in the first check and 4 million in the last, and a new one every 2 s.
 Each call of the command ran in its own network namespace. An IP tunnel recorded every packet, and dropped, delayed, duplicated, corrupted or replaced some.
 Firewall rules, routes and signals changed inside the namespace. The rig was throwaway code, and is not in the tree. Its cores were shared, so it judges answers and not speed.
 
@@ -24,7 +24,7 @@ It cannot read Noise, so the wallet's report could add a drawn peer or a claim, 
 
 As a control, two lighter forks, a mined `not_sent`, a false `confirmed`, a false `not_found` and a fall of a node's work were planted in a record. Each was reported.
 
-## Bugs
+## Bugs of the first check
 
 In the first three, 7 of 8 peers are on a fork.
 
@@ -36,21 +36,100 @@ In the first three, 7 of 8 peers are on a fork.
 | The list has no entries. A hostile first entry replays valid load reports that are 12 s old. | A report of 0 s confirms a wait of 8 s, and one of 11 s a wait of 40 s. One of 35 s gave `overloaded` in 15 of 15 calls, on an idle network. | Open. Forged, stale and future reports have no effect. |
 | With monitors, three or four hostile entries in a row give tickets, and then no attestations. | The sync asks no other machine for up to 20 s, and ends in `no_verifiable_proof`: 5 of 145 calls whose first entry was hostile. | Open. |
 
-The last two were measured shortly before the final commit. The tunnel signed those reports with the honest nodes' keys.
+The last two were measured shortly before e109a923, and not again. The tunnel signed those reports with the honest nodes' keys.
 
 ## The final code
 
-| run | calls | lighter forks | other violations |
+The executable was a release build of ec52111d. The forks were 50,000 blocks deep, with 30% of the hash power; two peers had a superblock fork, or one with 15%. Each row is one run unless it says otherwise.
+
+### Failing nodes
+
+Peers, monitors and entries had 152 kills, 84 pauses, 96 partitions, 42 old disks and 11 empty disks, counted by node, beside 42 reorgs of 2 to 12 blocks. Up to two of the three monitors were faulted at once.
+The tunnel recorded calls of the command, a tenth of them of 0.4.0. The other syncs came from `superblock load`. For those, a script checked only that an honest node had saved the tip, and how far it lagged.
+In the bursts of 10 s the generator lagged too, by up to 51 s at p99, so those rows show safety and not capacity.
+
+| run | recorded syncs | refused | syncs of the load | refused | wrong tips |
+|---|---|---|---|---|---|
+| Monitors, 4 peers on forks and 3 stalling, 60 a second | 449 | 166 | 11,391 | 1,798 | 0 |
+| Monitors, 7 on forks, all honest nodes on 1 core, 100 a second and bursts of 700 | 375 | 67 | 28,157 | 7,799 | 0 |
+| The same on 2 cores, 250 a second and bursts of 2,500 | 705 | 17 | 85,996 | 33,052 | 0 |
+| No monitors, 7 on forks, 1 core, 50 a second and bursts of 400 | 637 | 3 | 15,260 | 0 | 0 |
+| The same, 150 a second and bursts of 1,300 | 629 | 4 | 47,624 | 4,061 | 0 |
+| A rolling upgrade from 0.4.0 with reorgs and 7 on forks, then monitors and entries (2 runs) | 2,506 | 0 | 16,781 | 0 | 0 |
+
+In the first row, 99 of the recorded refusals were among 133 syncs that knew no monitors. In the upgrades, 7,494 of the syncs were of 0.4.0, and all 650 sends were mined.
+
+### Failing links
+
+Seven of 8 peers were on a fork, and the honest one's round trip was up to 3 s. Timeouts were 16 to 45 s.
+
+| run | syncs | refused | lighter forks |
 |---|---|---|---|
-| 7 of 8 on a fork, 33 kinds of link faults, no monitors | 369 | 11, each with loss between the phone and only the honest peer | 0 |
-| The same faults with monitors or entries | 189 | 0 | 0 |
-| Outages, queues and denials of 1 to 3 s, the first two bugs, and replayed attestations | 384 | 4, each with an outage of 1.5 s and an honest round trip of 3.2 s | 0 |
-| Compromised monitors and lost routes | 60 | 0 | 0 |
-| Kills, pauses, partitions, old and empty disks, and reorgs, beside 40 calls a second and bursts of 500 | 428 | 0 | 0 |
-| A rolling upgrade from 0.4.0 with reorgs, and old and new wallets | 890 | 0 | 0 |
+| Random link faults and altered hellos, no monitors | 315 | 87 | 4 |
+| The same with monitors | 163 | 46 | 0 |
+| Random faults, half of the honest nodes on 0.4.0, no monitors | 206 | 53 | 6 |
+| The same cases with the wallet of 0.4.0 | 205 | 58 | 9 |
+| All three monitors compromised | 248 | 231 | 3 |
+| Outages, queues, denials and pauses while the hostile peers report a load (9 runs) | 1,178 | 542 | 0 |
+| Outages and queues on one core with 300 and 900 other syncs a second (2 runs; 364 syncs saw a real overload mark or wait) | 1,019 | 3 | 0 |
 
-On 329 cases of the third row, 0.4.0 adopted the fork in 49, and the final code in 4. The other 45 became refusals at their timeout of 10 s.
-In the fifth row, 56 of 249 syncs with monitors refused, and 42 of 60 without, because three peers stalled. In an earlier such run, nearly all refusals with monitors began while two of them were failing or had just restarted.
-All 703 syncs of the upgrade verified, and every send that was not `not_sent` was mined in both runs.
+Of this release's 13 forks, 9 had an honest peer whose packets were all dropped. One was behind a proxy: the honest link failed for 9 s, and TCP's backoff outlasted the window of 20 s.
+In the last 3, the honest peer's name did not resolve, so only the compromised monitors' floor applied. The altered hellos had a false work or tip, which drives the skipping of stale entries and the prefetch.
 
-Not checked: `wss`, browsers, IPv6, signed lists, `supporter_count`, power loss, and the contents of proofs that no wallet adopted.
+**The sixth row does not prove the fix of the window rule under a reported load.** Two builds from before that fix adopted no fork either, in 902 syncs with such faults. Only the simulated tests reproduce that bug.
+In one of those runs the hostile relays omitted the honest claim, and the honest peer's datagrams were lost until the wallet connected to it. In the traces it connected late or never, and 44 of 45 syncs ended in `deadline` at 28 s. The older build had 42.
+
+### The second checker
+
+[`audit/`](../audit) ran with 16 peers, 4 of them on a superblock fork, and 3 monitors. It also damaged 29 segments, which were all repaired.
+
+| blocks | syncs with an honest peer | refused | lighter forks | violations |
+|---|---|---|---|---|
+| 200,000 | 951 | 65 | 9 | 1 of `eight_peers_are_asked` |
+| 4 million | 529 | 96 | 12 | 3 of `silent_peer_had_its_window` |
+
+The table omits 558 syncs with monitors, of which 75 refused. Each fork won against an honest peer that was not heard. Three more syncs adopted an honest tip with less work than such a peer's.
+The packets point to the checker in all four violations, but it was not changed, and both runs count as failed:
+
+- One sync contacted 7 peers directly, and reported 4 more claims. A connection had a request and a reply of a relay's size, which the checker cannot read.
+- Two syncs sent hellos to undrawn nodes and connected to them, while looking for an entry. The checker takes such a connect for a request of a claim. All 8 drawn peers answered.
+
+### Verdicts
+
+| promise | verdict |
+|---|---|
+| 1: the work of a timely honest peer, within k blocks | Held. On ec52111d a lighter fork won 34 times against an unheard one, so the promise does not extend to a peer that is merely running. |
+| 2: the work of a delivered claim | Held. |
+| 3: the work of a correct monitor | Held. |
+| A served proof is of one saved chain | Held for 43,643 claims under node faults, and for the 384 proofs that the second checker verified. |
+| Saved blocks survive a crash | Held for 220 restarts, and 30 disks were revalidated. A kill does not drop unflushed writes. |
+| A node with an old or empty disk catches up first | Held. |
+| No tip without a verifiable proof | Held. |
+| Under 1,000 headers | Held: at most 315 in a proof, and 999 in a sync. With two forks and a slow honest peer, some syncs refuse with `header_budget`. |
+| One proof build for each tip | Held for 3,167 checks. |
+| No honest peer is refuted or marked faulty | Held. |
+| Payments and reorgs are reported truly | Held, with 2,287 confirmations in the first table's runs. |
+| A call ends in time | One `confirm` under overload took 32.2 s of 30 s. Its last packet left at 30.0 s, and the cause was not traced. |
+| An upgrade gives no wrong tip or refusal | Held. |
+
+### After the last fix
+
+A build of c38145c8, which changes only syncs through a WebSocket entry, ran a sample.
+
+| run | syncs | refused | lighter forks |
+|---|---|---|---|
+| Failing nodes with monitors and 7 of 24 on forks, recorded | 712 | 23 | 0 |
+| Its load of 60 a second | 6,337 | 47 | 0 |
+| Random link faults, 7 of 8 on a fork | 411 | 79 | 13 |
+| Only the WebSocket entry is reachable, 7 of 8 on a fork (2 runs) | 77 | 77 | 0 |
+
+Of the first row's syncs, 77 reached only the WebSocket entry, and 21 of those refused. On the last row's cases ec52111d also refused, in 20 of 20: monitors exclude no peer from a list of 8.
+
+All 13 forks won without monitors. In 12, every packet of the honest peer was dropped. The other had 30% loss and an honest round trip of 3 s, and shows two details that the manual omits:
+
+- Its full attempt lasted 3.7 s, not 4 s. The rule needs 3.4 s of it, and 4 s since the first request.
+- Four SYN-ACKs of the honest peer arrived meanwhile, but for connects that the wallet had closed. So "nothing arrives" means no answer to an open request.
+
+The checker reported no other violation.
+
+Not checked: `wss`, browsers, IPv6, signed lists, `supporter_count`, power loss, hostile entry machines, and more than one host.
