@@ -174,3 +174,6 @@ fifth as many phones. Reports vary more from second to second than provers do, a
 
 In those runs, requests for claims rose from 100 to over 1,000 a second at each prover from 75 s on, and 0.4% of the syncs had no proof at their deadline. The limits on the search for an entry and on the wait for attestations ran
 during a ticket's wait. So a phone that was deferred again, or whose entry had died, drew without the marks, and made full attempts at the dead peers. Both limits now start when the last ticket is due.
+
+The first version, in 42d25909, counted a ticket only while the sync had no entry, and a dead entry still is one. Its test passed without it too, because the other queues had ended. With those 15 s longer, 10 of 60 simulated syncs
+refused and 7 made 32 connects, with and without that version. Counting any ticket ended both. That second fix is later than the cluster's runs.

@@ -126,7 +126,7 @@ The last three rows cover half of the generators. The first three changes of b28
 
 ## Third table: ec52111d, the code of 0.5.0
 
-One later fix concerns only wallets that reach nothing but a WebSocket. All runs of this section are on one set of machines, once each.
+Two later fixes concern wallets that reach nothing but a WebSocket, and [wallets whose entry dies during their wait](scheduler.md#the-draw-after-a-wait). All runs of this section are on one set of machines, once each.
 
 **The limit.** At 48,000 syncs a second these provers handled 22,900 packets a second while 10% idle: 44 µs each, of which the node's process takes 6.5. A sync with its ticket has 10.9 packets, and 13.3 with monitors.
 So 2 million phones need 47 s from the first arrival, 58 s with monitors, and 63 s if two provers stop at 10 s. The least p99 is 20 s less. Fewer packets would need a smaller update, which is about 5 of them.

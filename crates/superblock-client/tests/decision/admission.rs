@@ -325,15 +325,24 @@ fn slow_honest_peers_are_not_named_beside_hostile_entries_with_tickets() {
 #[test]
 fn a_sync_whose_entry_dies_during_its_wait_draws_with_the_marks() {
     let dying_peer = build_queueing_peer(15).add_outage(Duration::from_secs(5)..Duration::MAX);
-    let peers = [vec![dying_peer; 2], vec![build_queueing_peer(15); LIST_LENGTH - 2]].concat();
-    let records = run_syncs(peers, 60, |setup| {
-        *setup = setup.clone().with_monitors(&HONEST);
-        setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys.extend([0, 1]));
-    });
-    assert!(records.iter().any(|record| record.elapsed > to_duration(17_000)), "no sync had a dying entry");
-    for record in records {
-        assert_adopts_honest_tip(&record);
-        assert_eq!((count_claim_requests(&record), count_connects(&record)), (0, 0), "{:?}", record.elapsed);
+    for end_seconds in [15, 30] {
+        let peers =
+            [vec![dying_peer.clone(); 2], vec![build_queueing_peer(end_seconds); LIST_LENGTH - 2]].concat();
+        let records = run_syncs(peers, 60, |setup| {
+            *setup = setup.clone().with_monitors(&HONEST);
+            setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys.extend([0, 1]));
+        });
+        let has_returned = |record: &SyncRecord| record.peers[0].datagrams.len() > 1;
+        assert!(records.iter().any(has_returned), "no sync had a dying entry");
+        for record in records {
+            assert_adopts_honest_tip(&record);
+            assert_eq!(
+                (count_claim_requests(&record), count_connects(&record)),
+                (0, 0),
+                "{:?}",
+                record.elapsed
+            );
+        }
     }
 }
 

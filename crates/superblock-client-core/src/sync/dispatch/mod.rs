@@ -121,7 +121,8 @@ impl Dispatcher {
         let claim_timeout = state.evidence().policy().claim_timeout;
         let latest_time = (state.options.deadline / 4).min(claim_timeout.saturating_mul(3));
         let admission = self.seek_entry(state);
-        if let Some((due_time, _)) = self.find_queue_end(state) {
+        // An entry that has died during the wait still counts as one, so any ticket counts.
+        if let Some((due_time, _)) = state.entries.find_ticket(&state.table, state.verifier.timeouts()) {
             self.queue_end = state.now() + due_time.saturating_sub(state.clock().elapsed());
         }
         // A draw without the marks can cost the whole sync, so its limits start after any wait.
