@@ -50,6 +50,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [ergo-comparison](ergo-comparison.md) | Comparing with ergo-nipopow | |
 | [fair-pool](fair-pool.md) | A fair transaction pool | |
 | [figures-0.4](figures-0.4.md) | Figures of 0.4.0 | |
+| [figures-0.5](figures-0.5.md) | Figures of 0.5.0, against 0.4.0 and the first version | |
 | [figures-before-0.4](figures-before-0.4.md) | Figures from the development of 0.4 | |
 | [final-check](final-check.md) | The final check | |
 | [final-check-0.4](final-check-0.4.md) | The final check of 0.4.0 | |
