@@ -100,7 +100,7 @@ ed2e4ab has k = 24, and another block format and thus another history.
 | | 0.4.0 | 373 | 52.8 | 4 | 12.8, 12.8, 12.8 | 3.5, 3.5, 3.7 |
 | | 0.5.0 | 374 | 53.9 | 4 | 11.9, 11.9, 11.9 | 2.6, 2.6, 2.6 |
 
-Without a delay, the first version's sync is the fastest. The CPU times show no gain over 0.4.0: the host withheld 217 CPU seconds during these runs,
+Without a delay, the first version's sync is the fastest. The CPU times do not establish a gain over 0.4.0: the host withheld 217 CPU seconds during these runs,
 and in three earlier comparisons 0.4.0 took 0.9 to 1.4 ms without hostile peers, against 1.3 to 2.2 ms for development builds of 0.5.
 
 ## Floods
@@ -130,7 +130,8 @@ No phone adopted the fork. A development build had seven floods over the limit o
 | `compromised` | 0 of 980 | **1.11** | 0 of 1,371 |
 | `down` | 0 of 724 | 1.42 | |
 
-`scripts/measure-faulty-peers` was stopped after 215 s, in its fourth case. At 1b078ffe all seven had taken 155 s.
+`scripts/measure-faulty-peers` was stopped after 215 s, in its fourth case, for an unknown reason: at 1b078ffe all seven had taken 155 s.
+In a second run, that case took 30 s, and the manual has its figures from the fourth case on. One staller then made 34% refuse, against 33%.
 Without monitors, the p99 under a fork is 0.72 s. The manual of 0.4.0 gave 0.42 s for it, and 63 KB and 6 round trips against 7 of 8 forked peers, where 0.5.0 takes 76 KB and 7.
 
 ## Entries and nodes
@@ -143,6 +144,8 @@ The host withheld 217 and 346 CPU seconds during the two rounds of these cases, 
 | an empty node's catch-up on loopback, s | 3.75, 3.33, 3.31 | 2.55, 2.22, 2.30 |
 | 1,000 nodes: all ready, s; idle CPU | 4.8; 0.27% | 3.0; 0.23% |
 | a block to 99% of them at 17 sends/s: median and most, s | 0.44, 0.67 | 0.22, 0.29 |
+
+A second search on a quiet host had not ended at its limit of 125 s, and gave no figure.
 
 | a send among 20 nodes, one run | TCP segments | CPU ms | mean delay, ms |
 |---|---|---|---|
