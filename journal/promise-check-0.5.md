@@ -1,7 +1,7 @@
 # Checking the promises of 0.5 on real processes
 
 Models that wrote none of the code recorded wallets while links and nodes failed. The first check found three ways to a lighter fork, which are fixed, and two causes of refusals, which are open.
-The last check ran ec52111d at 4 million blocks, and a sample on c38145c8. It found no lost block. A lighter fork won only against an unheard honest peer, without correct monitors, as [security.md](../docs/security.md#threat-model) states.
+The last check ran ec52111d at 4 million blocks, and samples on c38145c8 and 79984319. It found no lost block. A lighter fork won only against an unheard honest peer, without correct monitors, as [security.md](../docs/security.md#threat-model) states.
 
 ## Method
 
@@ -112,7 +112,7 @@ The packets point to the checker in all four violations, but it was not changed,
 | A call ends in time | One `confirm` under overload took 32.2 s of 30 s. Its last packet left at 30.0 s, and the cause was not traced. |
 | An upgrade gives no wrong tip or refusal | Held. |
 
-### After the last fix
+### After the WebSocket fix
 
 A build of c38145c8, which changes only syncs through a WebSocket entry, ran a sample.
 
@@ -125,11 +125,38 @@ A build of c38145c8, which changes only syncs through a WebSocket entry, ran a s
 
 Of the first row's syncs, 77 reached only the WebSocket entry, and 21 of those refused. On the last row's cases ec52111d also refused, in 20 of 20: monitors exclude no peer from a list of 8.
 
-All 13 forks won without monitors. In 12, every packet of the honest peer was dropped. The other had 30% loss and an honest round trip of 3 s, and shows two details that the manual omits:
+All 13 forks won without monitors. In 12, every packet of the honest peer was dropped. The other had 30% loss and an honest round trip of 3 s, and shows two details that the manual now states:
 
 - Its full attempt lasted 3.7 s, not 4 s. The rule needs 3.4 s of it, and 4 s since the first request.
 - Four SYN-ACKs of the honest peer arrived meanwhile, but for connects that the wallet had closed. So "nothing arrives" means no answer to an open request.
 
 The checker reported no other violation.
+
+### After the ticket fix
+
+Another model ran the rig on 79984319 at 4 million blocks, with 7 peers on forks, and without the checker's exemptions for a dead honest peer, a pause or unready monitors. Each row is one run of 200 s unless it says otherwise.
+
+| run | recorded syncs | refused | syncs of the load | refused | lighter forks |
+|---|---|---|---|---|---|
+| Failing peers, monitors and entries, 60 a second | 1,075 | 101 | 11,716 | 711 | 0 |
+| 1 core, 100 a second and bursts of 700; each burst kills 1 to 3 entry machines and 3 peers for 22 s | 2,417 | 34 | 47,038 | 435 | 0 |
+| The same on 2 cores, 250 a second and bursts of 2,500 | 2,430 | 9 | 147,618 | 142 | 0 |
+| 1 core, one burst of 900 that kills 2 or 3 entry machines and 4 peers (4 runs of 20 s) | 1,202 | 51 | 43,414 | 3,166 | 0 |
+| 1 core, 100 a second, no faults because of an error in the rig (4 runs of 50 s) | 6,391 | 0 | 19,134 | 0 | 0 |
+| Hostile tickets of up to 900 s, failing monitors and entries | 1,705 | 39 | | | 0 |
+| Random link faults, 7 of 8 on a fork | 1,116 | 265 | | | 29 |
+
+All 29 forks won without monitors, and no packet of the honest peer was delivered: 26 times it was cut off throughout, and 3 times for 9 s. The checker reported nothing else, and saved blocks survived 108 restarts.
+In the first three rows, 64 of 116, 31 of 254 and 8 of 284 syncs that reached only the WebSocket entry refused.
+
+**The runs show no gain from the ticket fix, and it may cost refusals behind listed entries.** In the fourth row, half of the recorded wallets were of c38145c8:
+
+| wallets | c38145c8 refused | 79984319 refused |
+|---|---|---|
+| Monitors, no listed entries | 2 of 596 | 0 of 592 |
+| Monitors and listed entries | 36 of 565 | 51 of 610 |
+| Of those, `no_verifiable_proof` in each run | 4, 3, 4, 6 | 13, 14, 7, 0 |
+
+Each `no_verifiable_proof` held a ticket of a machine that was killed during the wait. Four were traced, two of them in the second row: they contacted only entry machines until the timeout of 45 s, although most peers were running. That is open.
 
 Not checked: `wss`, browsers, IPv6, signed lists, `supporter_count`, power loss, hostile entry machines, and more than one host.
