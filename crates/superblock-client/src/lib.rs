@@ -45,5 +45,8 @@ pub use superblock_client_core::{
         StoredTip, SyncReport, VerifiedTip, Wallet, Watchlist, compute_transaction_id,
     },
 };
-pub use superblock_net::{StoredFile, dial::Resolver};
+pub use superblock_net::{
+    StoredFile,
+    dial::{PartialLookup, Resolver},
+};
 pub use superblock_wire::{NetworkFile, PeerAddress, PeerListError, PublicKey, SendRefusal};

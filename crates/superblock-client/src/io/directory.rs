@@ -2,7 +2,8 @@
 //! not resolve delays only its own peer.
 //!
 //! Actions wait for a machine's first lookup. If that fails, whatever the error is, the machine has no address: its actions
-//! are dropped, and repeat the lookup in the background until one succeeds.
+//! are dropped, and repeat the lookup in the background until one succeeds. After a partial lookup it stands for the machines
+//! that are still unknown, and the known ones are further replicas.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +36,8 @@ struct Replica {
     /// The addresses of its host that have had no route so far. They include `resolved` if none had one, because this
     /// machine's window may be over when that route appears.
     unrouted_addresses: Vec<SocketAddr>,
+    /// The addresses from partial lookups, which are further replicas.
+    partial_addresses: Vec<SocketAddr>,
     /// Whether any lookup has started.
     has_lookup: bool,
     /// Why its latest lookup gave no address.
@@ -48,6 +51,7 @@ impl Replica {
             websocket: None,
             resolved: None,
             unrouted_addresses: Vec::new(),
+            partial_addresses: Vec::new(),
             has_lookup: false,
             lookup_error: None,
         }
@@ -70,6 +74,8 @@ pub(super) struct LookupResult {
     pub(super) endpoint: Endpoint,
     /// Whether the state machine may know that `endpoint` has lacked an address.
     pub(super) is_reported: bool,
+    /// Whether it has given any machine its address.
+    pub(super) has_new_machine: bool,
     /// The deferred actions, in order.
     pub(super) actions: Vec<Action>,
 }
@@ -219,7 +225,7 @@ impl Directory {
                     .to_socket_address()
                     .filter(|_| replica.has_lookup && replica.resolved.is_none());
                 let Some(address) = address.filter(|address| has_route(*address)) else { continue };
-                let result = Ok(HostAddresses { addresses: vec![address], unrouted_addresses: Vec::new() });
+                let result = Ok(HostAddresses { addresses: vec![address], ..HostAddresses::default() });
                 let (endpoint, addresses) =
                     (Endpoint { peer, replica: index }, std::future::ready(result).boxed());
                 let (actions, is_reported) = self
@@ -294,15 +300,29 @@ impl Directory {
         let replicas = &mut self.peers[endpoint.peer];
         let replica = &mut replicas[endpoint.replica];
         let is_reported = is_reported || replica.lookup_error.is_some();
-        match result {
-            Ok(HostAddresses { addresses, unrouted_addresses }) => {
+        let has_new_machine = match result {
+            Ok(HostAddresses { mut addresses, unrouted_addresses, partial_error }) => {
+                let first_address = addresses[0];
+                addresses.retain(|address| !replica.partial_addresses.contains(address));
+                if partial_error.is_some() {
+                    replica.lookup_error = partial_error;
+                    replica.partial_addresses.extend(&addresses);
+                } else {
+                    // Without a new address, this endpoint repeats a known machine.
+                    let address = if addresses.is_empty() { first_address } else { addresses.remove(0) };
+                    *replica = Replica { unrouted_addresses, ..replica.create_sibling(address) };
+                }
+                let has_new_machine = replica.resolved.is_some() || !addresses.is_empty();
                 let siblings =
-                    Vec::from_iter(addresses[1..].iter().map(|address| replica.create_sibling(*address)));
-                *replica = Replica { unrouted_addresses, ..replica.create_sibling(addresses[0]) };
+                    Vec::from_iter(addresses.iter().map(|address| replica.create_sibling(*address)));
                 replicas.extend(siblings);
+                has_new_machine
             }
-            Err(error) => replica.lookup_error = Some(error.to_string()),
-        }
-        Poll::Ready(LookupResult { endpoint, is_reported, actions })
+            Err(error) => {
+                replica.lookup_error = Some(error.to_string());
+                false
+            }
+        };
+        Poll::Ready(LookupResult { endpoint, is_reported, has_new_machine, actions })
     }
 }

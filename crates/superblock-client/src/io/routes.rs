@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -16,11 +16,6 @@ use crate::RouteLookup;
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A multipath route has several source addresses, so one is gone only if this many probes all return others.
 const SOURCE_PROBE_COUNT: usize = 16;
-/// Only a default route covers these documentation addresses. Nothing is sent to them.
-pub(super) const DEFAULT_ROUTE_ADDRESSES: [SocketAddr; 2] = [
-    SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1),
-    SocketAddr::new(IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1)), 1),
-];
 
 pub(super) type RouteProbe = Arc<dyn Fn(SocketAddr) -> bool + Send + Sync>;
 

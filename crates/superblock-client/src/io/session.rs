@@ -12,7 +12,10 @@ use superblock_client_core::{
     TrafficBudget,
     sync::{Action, ConnectionFailure, ConnectionId, Endpoint, Input},
 };
-use superblock_net::transport::{ByteCounter, ClientConnection, TransportError};
+use superblock_net::{
+    dial::DEFAULT_ROUTE_ADDRESSES,
+    transport::{ByteCounter, ClientConnection, TransportError},
+};
 use superblock_wire::{Host, PeerAddress, Roles};
 use tokio::sync::watch;
 
@@ -22,7 +25,7 @@ use super::{
     directory::{Directory, Dispatch, LookupResult},
     failures::{AcceptedTargets, classify_error, classify_host, is_unreachable},
     proxy_probe::ProxyMonitor,
-    routes::{DEFAULT_ROUTE_ADDRESSES, Route, RouteMonitor},
+    routes::{Route, RouteMonitor},
 };
 use crate::{Environment, Stream, datagram_socket::DatagramSocket};
 
@@ -308,13 +311,16 @@ impl Session {
         }
     }
 
-    pub(super) fn finish_lookup(&mut self, LookupResult { endpoint, is_reported, actions }: LookupResult) {
-        if self.directory.find_resolved_address(endpoint).is_some() {
-            let is_name = matches!(self.directory.get_listed_address(endpoint).host, Host::Name(_));
+    pub(super) fn finish_lookup(
+        &mut self,
+        LookupResult { endpoint, is_reported, has_new_machine, actions }: LookupResult,
+    ) {
+        if is_reported && self.directory.find_resolved_address(endpoint).is_some() {
+            self.events.push_back(Event::Other(Input::Lookup { endpoint, is_pending: false }));
+        }
+        if has_new_machine && matches!(self.directory.get_listed_address(endpoint).host, Host::Name(_)) {
             let (peer, count) = (endpoint.peer, self.directory.count_replicas(endpoint.peer));
-            let input = Input::Lookup { endpoint, is_pending: false };
-            self.events.extend(is_reported.then_some(Event::Other(input)));
-            self.events.extend(is_name.then_some(Event::Other(Input::ReplicaCount { peer, count })));
+            self.events.push_back(Event::Other(Input::ReplicaCount { peer, count }));
         }
         actions.into_iter().for_each(|action| self.perform_action(action));
     }

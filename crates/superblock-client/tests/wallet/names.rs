@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_client::{Client, ClientOptions, Environment, dial_tcp};
+use superblock_client::{Client, ClientOptions, Environment, PartialLookup, dial_tcp};
 
 use crate::{
     sockets::{bind_sockets, build_socket_options, listen_as},
@@ -121,6 +121,40 @@ async fn a_name_that_resolves_after_a_failure_is_heard() {
         _ => Ok(vec![Ipv4Addr::LOCALHOST.into()]),
     });
     assert_eq!(expect_verified(&network.open_with_options(options)).await.tip.height, TIP_HEIGHT);
+}
+
+fn create_partial_error(address: [u8; 4]) -> io::Error {
+    io::Error::other(PartialLookup { addresses: vec![address.into()], cause: io::ErrorKind::TimedOut.into() })
+}
+
+/// Nothing listens at 127.0.0.2, so that machine is dead.
+#[tokio::test]
+async fn a_partial_lookup_lets_no_fork_win_whether_the_known_machine_is_dead_or_lags() {
+    let errors: [fn() -> io::Error; 2] =
+        [|| create_partial_error([127, 0, 0, 2]), || create_partial_error([127, 0, 0, 1])];
+    let syncs = errors.map(async |create_error| {
+        let network = create_network_with_honest_name().await;
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT - 600));
+        let options = build_failing_options(&network, create_error).0;
+        let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+        assert_eq!(report.result.unwrap_err().get_code(), "unresolved_name");
+    });
+    futures_util::future::join_all(syncs).await;
+}
+
+#[tokio::test]
+async fn the_machine_of_a_partial_lookup_is_asked_and_a_later_lookup_adds_the_others() {
+    for (known_address, other_address) in [([127, 0, 0, 2], [127, 0, 0, 1]), ([127, 0, 0, 1], [127, 0, 0, 2])]
+    {
+        let network = create_network_with_honest_name().await;
+        let (mut options, lookup_count) = (build_socket_options(&network, None).0, AtomicUsize::new(0));
+        options.environment.resolver =
+            Arc::new(move |_| match lookup_count.fetch_add(1, Ordering::Relaxed) {
+                0 | 1 => Err(create_partial_error(known_address)),
+                _ => Ok(vec![other_address.into()]),
+            });
+        assert_eq!(expect_verified(&network.open_with_options(options)).await.tip.height, TIP_HEIGHT);
+    }
 }
 
 #[tokio::test]

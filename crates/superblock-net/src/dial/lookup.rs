@@ -10,8 +10,10 @@ use std::{
 
 use tokio::sync::watch;
 
-/// Resolves a host name. It may block: it runs on a thread of its own, which no caller waits for. All errors mean the
-/// same, because a C library can report an outage as a missing name.
+use super::address_families::{PartialLookup, add_missing_families};
+
+/// Resolves a host name. It may block: it runs on a thread of its own, which no caller waits for. All errors but a
+/// [`PartialLookup`] mean the same, because a C library can report an outage as a missing name.
 pub type Resolver = Arc<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>;
 
 /// The process id, the resolver's address, the name and a sequence number. A forked child lacks its parent's threads.
@@ -39,10 +41,15 @@ pub fn get_system_resolver() -> Resolver {
 }
 
 /// Returns the operating system's resolver for absolute names. A wallet needs it: after a failed query, a search domain
-/// could supply the address of another host, and that host's silence would count against the peer.
+/// could supply the address of another host, and that host's silence would count against the peer. It also reports a
+/// [`PartialLookup`].
 pub fn get_absolute_resolver() -> Resolver {
-    static RESOLVER: LazyLock<Resolver> =
-        LazyLock::new(|| Arc::new(|name| call_system_resolver(&to_absolute_name(name))));
+    static RESOLVER: LazyLock<Resolver> = LazyLock::new(|| {
+        Arc::new(|name| {
+            let name = to_absolute_name(name);
+            add_missing_families(&name, call_system_resolver(&name)?)
+        })
+    });
     RESOLVER.clone()
 }
 
@@ -63,9 +70,12 @@ pub fn invalidate_lookups(resolver: &Resolver) {
     }
 }
 
-/// Returns at least one address. Callers share a running lookup until it is invalidated, so a name that never
-/// resolves holds one thread in the whole process, until the resolver's own timeout.
-pub(super) async fn resolve_name(resolver: &Resolver, name: &str) -> io::Result<Vec<IpAddr>> {
+/// Returns at least one address, and the error if the lookup was partial. Callers share a running lookup until it is
+/// invalidated, so a name that never resolves holds one thread in the whole process, until the resolver's own timeout.
+pub(super) async fn resolve_name(
+    resolver: &Resolver,
+    name: &str,
+) -> io::Result<(Vec<IpAddr>, Option<String>)> {
     let create_key = |sequence_number| {
         (std::process::id(), Arc::as_ptr(resolver).addr(), name.to_owned(), sequence_number)
     };
@@ -99,8 +109,13 @@ pub(super) async fn resolve_name(resolver: &Resolver, name: &str) -> io::Result<
         lookups[&key].receiver.clone()
     };
     match &*receiver.wait_for(Option::is_some).await.map_err(|cause| create_error(&cause))? {
-        Some(Ok(addresses)) if !addresses.is_empty() => Ok(addresses.clone()),
-        Some(Err(cause)) => Err(create_error(cause)),
+        Some(Ok(addresses)) if !addresses.is_empty() => Ok((addresses.clone(), None)),
+        Some(Err(cause)) => match cause.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(PartialLookup { addresses, .. }) if !addresses.is_empty() => {
+                Ok((addresses.clone(), Some(create_error(cause).to_string())))
+            }
+            _ => Err(create_error(cause)),
+        },
         _ => Err(create_error(&"it has no address")),
     }
 }

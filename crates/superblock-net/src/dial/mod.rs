@@ -1,5 +1,6 @@
 //! How wallets and nodes turn a peer's host into socket addresses, and those into a TCP stream.
 
+mod address_families;
 mod exhaustion;
 mod lookup;
 mod nat64;
@@ -11,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+pub use address_families::{DEFAULT_ROUTE_ADDRESSES, PartialLookup};
 pub use exhaustion::{get_error_kind, is_resource_exhaustion};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 pub use lookup::{Resolver, get_absolute_resolver, get_system_resolver, invalidate_lookups};
@@ -35,6 +37,8 @@ pub struct HostAddresses {
     pub addresses: Vec<SocketAddr>,
     /// The addresses that had no route. If all lacked one, `addresses` has them too, or their translations.
     pub unrouted_addresses: Vec<SocketAddr>,
+    /// The error of a [`PartialLookup`], after which the host may have further machines.
+    pub partial_error: Option<String>,
 }
 
 /// Returns at least one address of `host`, in the order in which to try them.
@@ -52,9 +56,12 @@ pub async fn resolve_routes(
     port: u16,
     has_route: impl Fn(IpAddr, u16) -> bool,
 ) -> io::Result<HostAddresses> {
-    let addresses = match host {
-        Host::Ip(address) => vec![*address],
-        Host::Name(name) => order_addresses(lookup::resolve_name(resolver, name).await?),
+    let (addresses, partial_error) = match host {
+        Host::Ip(address) => (vec![*address], None),
+        Host::Name(name) => {
+            let (addresses, partial_error) = lookup::resolve_name(resolver, name).await?;
+            (order_addresses(addresses), partial_error)
+        }
     };
     let (mut addresses, unrouted): (Vec<_>, Vec<_>) =
         addresses.into_iter().partition(|address| has_route(*address, port));
@@ -69,7 +76,7 @@ pub async fn resolve_routes(
     let [addresses, unrouted_addresses] = [addresses, unrouted].map(|addresses| {
         addresses.into_iter().take(MAXIMUM_ADDRESSES_PER_NAME).map(|address| (address, port).into()).collect()
     });
-    Ok(HostAddresses { addresses, unrouted_addresses })
+    Ok(HostAddresses { addresses, unrouted_addresses, partial_error })
 }
 
 /// Returns a UDP socket on a free port that can send to `target`'s address family.

@@ -30,7 +30,7 @@ impl Prefix {
 }
 
 pub(super) async fn discover_prefix(resolver: &Resolver) -> Option<Prefix> {
-    resolve_name(resolver, DISCOVERY_NAME).await.ok()?.into_iter().find_map(|answer| {
+    resolve_name(resolver, DISCOVERY_NAME).await.ok()?.0.into_iter().find_map(|answer| {
         let IpAddr::V6(example) = answer else { return None };
         let mut prefixes = PREFIX_BYTE_COUNTS.into_iter().map(|byte_count| Prefix { example, byte_count });
         prefixes.find(|prefix| {
