@@ -53,7 +53,7 @@ impl<P: Platform> Wallet<P> {
     }
 
     /// Syncs once, then asks one peer for the proof of each transaction in `transaction_ids`, and further
-    /// peers only for those that remain unproven. A peer learns the ids that it is asked for.
+    /// peers only for those without a proof in a stable block. A peer learns the ids that it is asked for.
     pub async fn confirm_many(
         &self,
         transaction_ids: &[Hash],

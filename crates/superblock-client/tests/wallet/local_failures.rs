@@ -364,19 +364,16 @@ async fn a_peer_that_answers_only_datagrams_is_heard_after_a_denial_of_udp() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_payment_is_unknown_if_a_local_failure_leaves_a_peer_unasked() {
-    for (error_kind, expected) in [
-        (io::ErrorKind::OutOfMemory, PaymentStatus::Unknown),
-        (io::ErrorKind::NotFound, PaymentStatus::Unknown),
-        (io::ErrorKind::ConnectionRefused, PaymentStatus::NotFound),
-    ] {
+async fn a_payment_is_unknown_if_the_connects_to_one_peer_fail_in_any_way() {
+    for error_kind in [io::ErrorKind::OutOfMemory, io::ErrorKind::NotFound, io::ErrorKind::ConnectionRefused]
+    {
         let network = TestNetwork::new(8);
         network.peers[1..].iter().for_each(|peer| crate::payment::set_inclusion_proof(peer, None));
         let mut options = network.build_options();
         fail_connects(&mut options, vec![network.network_file.peers[0].port], move || error_kind.into());
         let id = build_transaction("main", 7).compute_id();
         let report = network.open_with_options(options).confirm(id, TIMEOUT).await.unwrap();
-        assert_eq!(report.get_status(), expected);
+        assert_eq!(report.get_status(), PaymentStatus::Unknown);
     }
 }
 

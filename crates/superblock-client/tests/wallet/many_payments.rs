@@ -11,7 +11,7 @@ use superblock_proof::InclusionProof;
 use superblock_wire::{Request, Response};
 
 use crate::{
-    payment::{set_inclusion_proof, set_inclusion_reaction},
+    payment::{STABLE_HEIGHT, set_inclusion_proof, set_inclusion_reaction},
     support::*,
 };
 
@@ -21,6 +21,11 @@ fn list_ids(branch: &str, heights: impl IntoIterator<Item = u64>) -> Vec<Hash> {
 
 fn count_id_requests(network: &TestNetwork, ids: &[Hash]) -> usize {
     network.count_requests(|request| matches!(request, Request::Inclusion { id, .. } if ids.contains(id)))
+}
+
+/// Returns the requests for the payments at `heights`: one for each stable payment, and one from every peer for the others.
+fn count_expected_requests(network: &TestNetwork, heights: impl IntoIterator<Item = u64>) -> usize {
+    heights.into_iter().map(|height| if height <= STABLE_HEIGHT { 1 } else { network.peers.len() }).sum()
 }
 
 fn list_statuses(report: &PaymentsReport) -> Vec<PaymentStatus> {
@@ -33,6 +38,7 @@ async fn every_block_of_the_history_is_confirmed_by_one_peer_with_shared_nodes()
     let heights: Vec<_> = (1..=TIP_HEIGHT).rev().filter(|height| height % 5 == 0 || *height > 2900).collect();
     let (client, ids) = (network.open_client(), list_ids("main", heights.iter().copied()));
     let report = client.confirm_many(&ids, TIMEOUT).await.unwrap();
+    let request_count = count_expected_requests(&network, heights.iter().copied());
     for ((payment, id), height) in report.payments.iter().zip(&ids).zip(heights) {
         let (confirmation, record) = (payment.confirmation.unwrap(), chain.read_record(height).unwrap());
         assert_eq!((payment.id, payment.status), (*id, PaymentStatus::Confirmed));
@@ -42,7 +48,7 @@ async fn every_block_of_the_history_is_confirmed_by_one_peer_with_shared_nodes()
         );
         assert_eq!(confirmation.confirmation_count, TIP_HEIGHT + 1 - height);
     }
-    assert_eq!((report.payments.len(), count_id_requests(&network, &ids)), (ids.len(), ids.len()));
+    assert_eq!((report.payments.len(), count_id_requests(&network, &ids)), (ids.len(), request_count));
     let single = client.confirm(ids[300], TIMEOUT).await.unwrap().confirmation.unwrap();
     assert!(report.sync.byte_count < (ids.len() * single.proof_byte_count) as u64 * 3 / 4);
 }
@@ -50,7 +56,7 @@ async fn every_block_of_the_history_is_confirmed_by_one_peer_with_shared_nodes()
 #[tokio::test(start_paused = true)]
 async fn further_peers_are_asked_only_for_unproven_payments() {
     let network = TestNetwork::new(8);
-    let (present, absent) = (list_ids("main", [7, 2000, TIP_HEIGHT]), list_ids("absent", [7]));
+    let (present, absent) = (list_ids("main", [7, 2000, STABLE_HEIGHT]), list_ids("absent", [7]));
     let ids = [present[0], absent[0], present[1], present[0], present[2]];
     let report = network.open_client().confirm_many(&ids, TIMEOUT).await.unwrap();
     use PaymentStatus::*;
@@ -139,5 +145,5 @@ async fn each_id_is_requested_once_although_the_call_takes_many_seconds() {
     network.set_round_trip(Duration::from_millis(400));
     let report = network.open_client().confirm_many(&ids, TIMEOUT).await.unwrap();
     assert_eq!(list_statuses(&report), vec![PaymentStatus::Confirmed; ids.len()]);
-    assert_eq!(count_id_requests(&network, &ids), ids.len());
+    assert_eq!(count_id_requests(&network, &ids), count_expected_requests(&network, 1..=TIP_HEIGHT));
 }

@@ -1,10 +1,9 @@
 //! Payment proofs.
 
 use std::{
-    collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -15,6 +14,9 @@ use superblock_proof::InclusionProof;
 use superblock_wire::{Request, Response};
 
 use crate::support::*;
+
+/// The height of the block k deep.
+pub const STABLE_HEIGHT: u64 = TIP_HEIGHT - SUFFIX_LENGTH;
 
 async fn find_confirmation(network: &TestNetwork, id: Hash) -> Option<Confirmation> {
     let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
@@ -139,7 +141,7 @@ async fn peer_that_changes_its_chain_after_the_sync_proves_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeated_transaction_counts_from_its_first_block_unless_the_first_peer_hides_that() {
+async fn repeated_transaction_counts_from_its_first_block() {
     let (network, transaction) = (TestNetwork::new(8), build_transaction("main", 5));
     let (id, mut chain) = (transaction.compute_id(), build_branch("main", TIP_HEIGHT - 1, TIP_HEIGHT - 1));
     chain.mine_block(chain.read_tip().unwrap().header.timestamp + 60, vec![transaction]);
@@ -151,17 +153,15 @@ async fn repeated_transaction_counts_from_its_first_block_unless_the_first_peer_
     network.set_prover(&build_prover(chain));
     network.peers.iter().for_each(|peer| set_inclusion_proof(peer, repeated.clone()));
     assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, 1);
-    set_inclusion_reaction(&network.peers[0], || Reaction::Answer);
-    let mut counts = BTreeSet::new();
+    set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(1)));
     for _ in 0..160 {
-        counts.insert(find_confirmation(&network, id).await.unwrap().confirmation_count);
+        assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, TIP_HEIGHT - 4);
     }
-    assert_eq!(counts, [1, TIP_HEIGHT - 4].into());
 }
 
 #[tokio::test(start_paused = true)]
-async fn confirmation_makes_one_connection_and_a_stalled_peer_adds_two() {
-    for height in [7, TIP_HEIGHT] {
+async fn confirmation_of_a_stable_payment_makes_one_connection_and_a_stalled_peer_adds_two() {
+    for height in [7, STABLE_HEIGHT] {
         let (network, id) = (TestNetwork::new(24), build_transaction("main", height).compute_id());
         network.set_round_trip(Duration::from_millis(100));
         assert!(find_confirmation(&network, id).await.is_some());
@@ -176,6 +176,26 @@ async fn confirmation_makes_one_connection_and_a_stalled_peer_adds_two() {
         }
         assert!(find_confirmation(&network, id).await.is_some());
         assert_eq!(network.count_connections(), 1 + 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmation_of_a_recent_payment_asks_each_peer_once_and_waits_2_s_for_a_stalled_one() {
+    for (stalled_count, limit_ms) in [(0, 800), (1, 2700)] {
+        let (network, id) = (TestNetwork::new(8), build_transaction("main", STABLE_HEIGHT + 1).compute_id());
+        network.set_round_trip(Duration::from_millis(100));
+        let request_count = Arc::new(AtomicUsize::new(0));
+        for peer in &network.peers {
+            let request_count = request_count.clone();
+            set_inclusion_reaction(peer, move || match request_count.fetch_add(1, Ordering::Relaxed) {
+                1 if stalled_count > 0 => Reaction::Ignore,
+                _ => Reaction::Answer,
+            });
+        }
+        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+        assert_eq!(report.confirmation.unwrap().confirmation_count, TIP_HEIGHT - STABLE_HEIGHT);
+        assert_eq!((network.count_connections(), report.answered_peer_count), (8, 8 - stalled_count));
+        assert!(report.sync.elapsed <= Duration::from_millis(limit_ms), "{:?}", report.sync.elapsed);
     }
 }
 
@@ -196,7 +216,8 @@ async fn failure_is_never_reported_as_not_found() {
     let id = build_transaction("absent", 5).compute_id();
     for (silent_count, expected_status, expected_reason) in [
         (0, "not_found", "no_payment_proof"),
-        (3, "not_found", "no_payment_proof"),
+        (1, "unknown", "too_few_payment_answers"),
+        (3, "unknown", "too_few_payment_answers"),
         (4, "unknown", "too_few_payment_answers"),
         (8, "unknown", "too_few_payment_answers"),
     ] {
@@ -323,21 +344,24 @@ async fn payment_after_a_pause_in_mining_is_pending_until_it_has_one_confirmatio
 #[tokio::test(start_paused = true)]
 async fn two_of_24_peers_that_withhold_or_delay_payment_answers_delay_at_most_two_calls() {
     let reactions = [|| Reaction::Ignore, || Reaction::AnswerAfter(Duration::from_secs(7))];
-    for (branch, expected, milliseconds) in
-        [("main", PaymentStatus::Confirmed, 600), ("absent", PaymentStatus::NotFound, 1000)]
-    {
+    for (branch, height, expected, milliseconds) in [
+        ("main", STABLE_HEIGHT, PaymentStatus::Confirmed, 600),
+        ("main", TIP_HEIGHT - 5, PaymentStatus::Confirmed, 1000),
+        ("absent", TIP_HEIGHT - 5, PaymentStatus::NotFound, 1000),
+    ] {
         let fast_duration = Duration::from_millis(milliseconds);
         for react in reactions {
-            let (network, id) =
-                (TestNetwork::new(24), build_transaction(branch, TIP_HEIGHT - 5).compute_id());
+            let (network, id) = (TestNetwork::new(24), build_transaction(branch, height).compute_id());
             network.set_round_trip(Duration::from_millis(100));
             network.peers[..2].iter().for_each(|peer| set_inclusion_reaction(peer, react));
             let mut slow_call_count = 0;
-            // Only the first peer gets a request for a mined payment.
+            // Only the first peer gets a request for a stable payment.
             for _ in 0..180 {
                 let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
-                assert_eq!(report.get_status(), expected);
-                slow_call_count += usize::from(report.sync.elapsed > fast_duration);
+                let is_slow = report.sync.elapsed > fast_duration;
+                let lacks_denial = is_slow && branch == "absent" && matches!(react(), Reaction::Ignore);
+                assert_eq!(report.get_status(), if lacks_denial { PaymentStatus::Unknown } else { expected });
+                slow_call_count += usize::from(is_slow);
             }
             assert!((1..=2).contains(&slow_call_count), "{branch}: {slow_call_count}");
         }
@@ -357,8 +381,7 @@ async fn remembered_peer_is_asked_for_a_payment_that_fewer_than_12_peers_on_the_
             options.sync.peer_count = peer_count.into();
             let client = network.open_with_options(options);
             set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
-            let expected = if is_fork_served { PaymentStatus::Unknown } else { PaymentStatus::NotFound };
-            assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), expected);
+            assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::Unknown);
             set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
             assert_eq!(client.confirm(id, TIMEOUT).await.unwrap().get_status(), PaymentStatus::Confirmed);
         }

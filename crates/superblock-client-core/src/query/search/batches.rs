@@ -1,6 +1,6 @@
 //! Which peer is asked for which proof.
 //!
-//! An item goes to one peer, and to further ones only as those deny it, fail or are late. So the bytes grow
+//! An item goes to one peer, and to further ones only as those deny it, prove a block that is not stable, fail or are late. So the bytes grow
 //! linearly with the number of items, and a peer learns only the ids that it is needed for.
 
 use std::{
@@ -79,11 +79,11 @@ impl Batches {
         self.asked_positions.get(item).map_or(&[], Vec::as_slice)
     }
 
-    /// Each failure admits one more peer at a time. A denial admits several if so few items remain that repeats are cheap.
+    /// Each failure admits one more peer at a time. An answer admits several if so few items remain that repeats are cheap.
     fn needs_another_peer(&self, proofs: &Proofs<'_>, item: &Item) -> bool {
         let asked = self.list_asked_positions(item).iter().map(|position| &self.peers[*position]);
         let timely_count = asked.clone().filter(|peer| peer.is_timely && peer.batch.contains(item)).count();
-        let growth = if proofs.has_denial(item) { (BATCH_LENGTH / proofs.unproven.len()).max(1) } else { 1 };
+        let growth = if proofs.has_answer(item) { (BATCH_LENGTH / proofs.unproven.len()).max(1) } else { 1 };
         timely_count <= (asked.len() - timely_count) * growth
     }
 
@@ -114,7 +114,7 @@ impl Batches {
             (requests, peer.next_round) = (proofs.build_inclusions(&peer.batch), NextRound::Openings);
             // A payment that one peer has denied is probably not mined, so the question about the pool needs no round of its own.
             let is_denied = |id: &Hash| {
-                peer.batch.contains(&Item::Payment(*id)) && proofs.has_denial(&Item::Payment(*id))
+                peer.batch.contains(&Item::Payment(*id)) && proofs.has_answer(&Item::Payment(*id))
             };
             let ids = Vec::from_iter(
                 proofs.list_unseen_ids().into_iter().filter(is_denied).take(MAXIMUM_PENDING_IDS),

@@ -17,13 +17,13 @@ use self::{
     proofs::{Item, Proofs},
 };
 use super::{
-    exchanges::{Answer, Exchanges, QUERY_TIMEOUT},
+    exchanges::{Answer, Exchanges, QUERY_TIMEOUT, SHORT_QUERY_TIMEOUT},
     machine::{QueryHandler, QueryOutcome},
     peers::QueryPeers,
 };
 use crate::{
     state::BlockId,
-    sync::{Endpoint, VerifiedChain},
+    sync::{Endpoint, Transport, VerifiedChain},
 };
 
 /// The peers of [`SearchScope::Sample`].
@@ -65,6 +65,8 @@ pub struct Search<'a> {
     batches: Batches,
     /// The peers that are asked only if [`Self::needs_reserve`].
     reserve: Vec<Endpoint>,
+    /// The time until which further peers can prove earlier blocks, once every payment has a proof.
+    end_time: Option<Duration>,
 }
 
 impl<'a> Search<'a> {
@@ -90,7 +92,8 @@ impl<'a> Search<'a> {
         let removed_blocks = known_blocks.filter(|block| block.height > verified.tip().height);
         proofs.search_results.removed_hashes = removed_blocks.map(|block| block.hash).collect();
         let (scope, batches, reserve) = (SearchScope::AllPeers, Batches::default(), Vec::new());
-        let mut search = Self { request, peers, proofs, searched_ids: None, scope, batches, reserve };
+        let mut search =
+            Self { request, peers, proofs, searched_ids: None, scope, batches, reserve, end_time: None };
         search.select_peers();
         search
     }
@@ -121,9 +124,7 @@ impl<'a> Search<'a> {
     fn needs_reserve(&self) -> bool {
         let quorum = self.peers.compute_quorum(self.batches.count_peers() + self.reserve.len());
         match self.scope {
-            SearchScope::AllPeers => {
-                !self.proofs.unproven.is_empty() && self.batches.supporter_count < quorum
-            }
+            SearchScope::AllPeers => !self.proofs.has_all_proofs() && self.batches.supporter_count < quorum,
             SearchScope::Sample => false,
             SearchScope::ExtendedSample => !self.proofs.list_unseen_ids().is_empty(),
         }
@@ -141,6 +142,20 @@ impl<'a> Search<'a> {
         self.select_peers();
     }
 
+    /// Ends the wait for earlier blocks early, so that a stalling peer delays a proven payment only briefly.
+    fn limit_wait(&mut self, exchanges: &mut Exchanges) {
+        if self.proofs.unproven.is_empty() || !self.proofs.has_all_proofs() {
+            return;
+        }
+        let duration =
+            if exchanges.setup.transport == Transport::Proxy { QUERY_TIMEOUT } else { SHORT_QUERY_TIMEOUT };
+        let end_time = *self.end_time.get_or_insert(exchanges.get_time() + duration);
+        match exchanges.get_time() < end_time {
+            true => exchanges.set_timer(end_time),
+            false => self.proofs.unproven.clear(),
+        }
+    }
+
     /// Returns the results of a search that has ended with `outcome`.
     pub fn finish(self, outcome: &QueryOutcome) -> SearchResults {
         let asked_peer_count =
@@ -152,7 +167,7 @@ impl<'a> Search<'a> {
         }
         if outcome.has_unasked_peer || !self.peers.entries.is_empty() {
             // That peer may have the payments.
-            results.denial_counts.clear();
+            results.denials.clear();
         }
         results
     }
@@ -185,6 +200,7 @@ impl QueryHandler for Search<'_> {
     }
 
     fn advance(&mut self, exchanges: &mut Exchanges) {
+        self.limit_wait(exchanges);
         loop {
             match self.proofs.unproven.is_empty() {
                 true => exchanges.close_all(),

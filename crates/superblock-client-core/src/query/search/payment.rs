@@ -25,10 +25,9 @@ pub struct Confirmation {
 pub enum PaymentStatus {
     /// A peer proved it, with at least one confirmation.
     Confirmed,
-    /// More than half of the asked peers answered, and most of those on the verified tip denied it. That is no
-    /// proof of its absence.
+    /// Every asked peer denied it, at least one for the verified tip. That is no proof of its absence.
     NotFound,
-    /// The sync was undecided, or too few peers on the verified tip answered. Keep what an earlier call found.
+    /// The sync was undecided, an asked peer did not answer, or none had the verified tip. Keep what an earlier call found.
     Unknown,
     /// A peer says that its pool has it, which nothing proves. Or its block shows too little work for one
     /// confirmation.
@@ -45,7 +44,7 @@ pub struct Payment {
     pub status: PaymentStatus,
     /// Set exactly if `status` is [`PaymentStatus::Confirmed`].
     pub confirmation: Option<Confirmation>,
-    /// The peers that were selected for it. They are asked in turn, only while it is unproven.
+    /// The peers that were selected for it. They are asked in turn, until one proves it in a stable block.
     pub asked_peer_count: usize,
     /// The peers that proved it or had no proof.
     pub answered_peer_count: usize,

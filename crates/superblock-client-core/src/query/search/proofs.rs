@@ -40,6 +40,8 @@ pub(super) struct Proofs<'a> {
     consensus: &'a Consensus,
     pub(super) verified: &'a VerifiedChain,
     pub(super) search_results: SearchResults,
+    /// It includes the payments whose proven blocks are not stable. A miner can repeat a transaction, and a hostile peer can
+    /// prove the later block.
     pub(super) unproven: BTreeSet<Item>,
     /// What each peer still has to prove, by peer and height.
     locations: BTreeMap<(usize, u64), Vec<Location>>,
@@ -60,9 +62,21 @@ impl<'a> Proofs<'a> {
         }
     }
 
-    /// Returns whether a peer has answered that it has no proof of `item`.
-    pub(super) fn has_denial(&self, item: &Item) -> bool {
-        matches!(item, Item::Payment(id) if self.search_results.denial_counts.contains_key(id))
+    /// Returns whether a peer has answered about the payment `item`.
+    pub(super) fn has_answer(&self, item: &Item) -> bool {
+        matches!(item, Item::Payment(id) if self.search_results.payments.contains_key(id))
+    }
+
+    /// Returns the height of the earliest block that is proved to hold the payment `id`.
+    fn find_proven_height(&self, id: &Hash) -> Option<u64> {
+        Some(self.search_results.payments.get(id)?.confirmation?.block.height)
+    }
+
+    /// Returns whether every open item has a proof, so that further answers can only give earlier blocks.
+    pub(super) fn has_all_proofs(&self) -> bool {
+        self.unproven
+            .iter()
+            .all(|item| matches!(item, Item::Payment(id) if self.find_proven_height(id).is_some()))
     }
 
     /// Returns the first proof header at or above `height`.
@@ -89,18 +103,19 @@ impl<'a> Proofs<'a> {
         self.record_block(header.to_reference(), header.header.timestamp, header.to_reference())
     }
 
-    /// Counts one peer's answer about `id` for the tip of `claim`. The first proof suffices.
+    /// Counts one peer's answer about `id` for the tip of `claim`. The earliest proven block counts.
     fn record_answer(&mut self, claim: &Claim, id: Hash, confirmation: Option<Confirmation>) {
         if confirmation.is_none() {
             let is_verified_tip = self.is_verified_tip(claim);
-            let denials = self.search_results.denial_counts.entry(id).or_default();
-            *if is_verified_tip { &mut denials.verified_tip } else { &mut denials.other_tips } += 1;
+            *self.search_results.denials.entry(id).or_default() |= is_verified_tip;
+        }
+        if confirmation.is_some_and(|found| self.search_results.is_stable(&found)) {
+            self.unproven.remove(&Item::Payment(id));
         }
         let payment = self.search_results.payments.entry(id).or_insert(Payment::new_unknown(id));
         payment.answered_peer_count += 1;
-        if confirmation.is_some() && self.unproven.remove(&Item::Payment(id)) {
-            payment.confirmation = confirmation;
-        }
+        payment.confirmation =
+            payment.confirmation.into_iter().chain(confirmation).min_by_key(|found| found.block.height);
     }
 
     /// A proof that fails blames no peer: an honest one may hold the transaction on another branch.
@@ -123,7 +138,9 @@ impl<'a> Proofs<'a> {
             let confirmation = (content_hash == compute_content_hash(&payload_root, &history_root))
                 .then(|| Confirmation { proof_byte_count: byte_count, ..self.record_proof_header(header) });
             self.record_answer(claim, id, confirmation);
-        } else if self.can_open(claim, height) {
+        } else if self.can_open(claim, height)
+            && self.find_proven_height(&id).is_none_or(|proven| height < proven)
+        {
             self.locations.entry((peer, height)).or_default().push(Location { id, payload_root, byte_count });
         } else {
             self.record_answer(claim, id, None);
@@ -240,7 +257,11 @@ impl<'a> Proofs<'a> {
     /// Returns the payments that no peer has in a block or in its pool.
     pub(super) fn list_unseen_ids(&self) -> Vec<Hash> {
         let select_id = |item: &Item| match item {
-            Item::Payment(id) if !self.search_results.pooled_ids.contains(id) => Some(*id),
+            Item::Payment(id)
+                if !self.search_results.pooled_ids.contains(id) && self.find_proven_height(id).is_none() =>
+            {
+                Some(*id)
+            }
             _ => None,
         };
         self.unproven.iter().filter_map(select_id).collect()

@@ -16,14 +16,6 @@ pub struct ProvenBlock {
     pub(super) anchor: BlockReference,
 }
 
-/// How the answers without a proof of one payment divide.
-#[derive(Clone, Copy, Default)]
-pub(super) struct DenialCounts {
-    pub(super) verified_tip: usize,
-    /// Another tip lacks blocks of the verified chain, so these say nothing about it.
-    pub(super) other_tips: usize,
-}
-
 /// The result of a search. By default, everything is unknown.
 #[derive(Clone, Default)]
 pub struct SearchResults {
@@ -35,7 +27,8 @@ pub struct SearchResults {
     /// The blocks above the verified tip that an earlier chain of this client contained.
     pub(super) removed_hashes: BTreeSet<Hash>,
     pub(super) payments: BTreeMap<Hash, Payment>,
-    pub(super) denial_counts: BTreeMap<Hash, DenialCounts>,
+    /// For each denied payment, whether any denial was for the verified tip. Another tip lacks blocks of the verified chain.
+    pub(super) denials: BTreeMap<Hash, bool>,
     /// The transactions that a peer says its pool has.
     pub(super) pooled_ids: BTreeSet<Hash>,
 }
@@ -61,11 +54,16 @@ impl SearchResults {
         self.describe_payment(self.payments.get(&id).copied().unwrap_or(Payment::new_unknown(id)))
     }
 
-    /// Most asked peers must have answered, and most of those that may be on the verified tip must have denied it.
+    pub(super) fn is_stable(&self, confirmation: &Confirmation) -> bool {
+        confirmation.block.height <= self.stable_height
+            && confirmation.confirmation_count >= self.stable_confirmation_count
+    }
+
+    /// Every asked peer must have answered, because any one may be the only honest one. At least one must have
+    /// denied it for the verified tip.
     fn is_denied(&self, payment: &Payment) -> bool {
-        let denials = self.denial_counts.get(&payment.id).copied().unwrap_or_default();
-        2 * payment.answered_peer_count > payment.asked_peer_count
-            && 2 * denials.verified_tip > payment.asked_peer_count.saturating_sub(denials.other_tips)
+        payment.answered_peer_count >= payment.asked_peer_count
+            && self.denials.get(&payment.id) == Some(&true)
     }
 
     /// A block with too little work for one confirmation is cheap to forge, so its payment is only pending.
@@ -124,10 +122,7 @@ impl SearchResults {
         };
         (sent.block, send.unchecked_block) = (block, None);
         sent.confirmation_count = payment.confirmation.map(|found| found.confirmation_count);
-        sent.is_stable = payment.confirmation.is_some_and(|found| {
-            found.block.height <= self.stable_height
-                && found.confirmation_count >= self.stable_confirmation_count
-        });
+        sent.is_stable = payment.confirmation.is_some_and(|found| self.is_stable(&found));
         send.is_unreported = sent.is_stable;
     }
 }
