@@ -7,7 +7,9 @@ use serde_with::{DisplayFromStr, serde_as};
 use superblock_chain::{ChainView, Consensus, Hash, Parameters, ReadError, Work};
 use toml::Spanned;
 
-use crate::{FileError, MAXIMUM_LIST_VERSION, PeerAddress, PeerList, Roles, SigningKey, TextFile};
+use crate::{
+    FileError, MAXIMUM_LIST_VERSION, PeerAddress, PeerList, Roles, SignedPeerList, SigningKey, TextFile,
+};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -79,6 +81,26 @@ impl NetworkFile {
     /// Returns its peers and roles, as the list with version 0.
     pub fn to_peer_list(&self) -> PeerList {
         PeerList { version: 0, peers: self.peers.clone(), roles: self.roles.clone() }
+    }
+
+    /// Returns the roles that apply with `list`, the verified contents of `signed`. They can overlap its peers.
+    ///
+    /// A list removes all monitors, or all entries, only if it is known to be newer than this file. Otherwise anyone could replay a
+    /// list from before they were added. A list of release 0.4.0, or that release's copy of a later one, states no roles.
+    pub fn select_roles(&self, list: &PeerList, signed: &SignedPeerList) -> Roles {
+        fn select_role<T: Clone>(preferred: &[T], fallback: &[T]) -> Vec<T> {
+            if preferred.is_empty() { fallback } else { preferred }.to_vec()
+        }
+        let (preferred, fallback) = match self.minimum_list_version {
+            _ if !signed.states_roles() => (&self.roles, &self.roles),
+            0 => (&list.roles, &self.roles),
+            version if list.version > version => (&list.roles, &list.roles),
+            _ => (&self.roles, &list.roles),
+        };
+        Roles {
+            monitors: select_role(&preferred.monitors, &fallback.monitors),
+            entries: select_role(&preferred.entries, &fallback.entries),
+        }
     }
 
     /// Raises `minimum_work` to that of the block of `view` at `height`, and takes

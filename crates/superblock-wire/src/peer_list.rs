@@ -218,6 +218,11 @@ impl SignedPeerList {
             && self.signature != compute_commitment(&self.roles)
     }
 
+    /// Returns whether its roles are the publisher's, also if there are none.
+    pub fn states_roles(&self) -> bool {
+        self.has_role_commitment() && !self.lacks_roles()
+    }
+
     /// Returns the stated version.
     pub fn version(&self) -> u64 {
         self.version

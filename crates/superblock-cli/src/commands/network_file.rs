@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_net::{FileAccess, StoredFile, read_text_file, write_atomically};
@@ -83,7 +83,17 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     for Member { address, .. } in members.extract_if(.., is_displaced) {
         tracing::warn!("replaced the key {} at {}", address.node.key, address.format_endpoint());
     }
+    let had_monitors = !network.roles.monitors.is_empty();
     (network.peers, network.roles) = split_members(&[members, new_members].concat());
+    ensure!(
+        had_monitors
+            || network.roles.monitors.is_empty()
+            || network.minimum_list_version == 0
+            || arguments.peer_list.is_some(),
+        "any signed list above minimum_list_version {} would remove the new monitors from wallets; \
+         give the last list with --peer-list",
+        network.minimum_list_version
+    );
     network.roles.check(&network.peers)?;
     if let Some(directory) = &arguments.data_directory {
         let view = StoreView::open_for_network(directory, &network.consensus)?;

@@ -36,6 +36,17 @@ fn read_ports(workspace: &Workspace) -> Value {
 }
 
 #[test]
+fn first_monitors_of_a_released_network_file_need_the_last_list() {
+    let (workspace, [peer, monitor, ..]) = create_workspace();
+    let command = "network-file --network network.toml --output network.toml";
+    workspace.run_command(&format!("{SIGN_COMMAND} --peer {peer}"), 0);
+    workspace.run_command(&format!("{command} --peer-list peers.toml"), 0);
+    let stderr = workspace.run_command(&format!("{command} --monitor {monitor}"), 1).stderr;
+    assert!(stderr.contains("give the last list with --peer-list"), "{stderr}");
+    workspace.run_command(&format!("{command} --monitor {monitor} --peer-list peers.toml"), 0);
+}
+
+#[test]
 fn edits_and_rotations_keep_the_roles_and_print_the_changes() {
     let (workspace, [first, second, monitor, entry, third]) = create_workspace();
     workspace.run_command(

@@ -73,18 +73,24 @@ impl ListRules<'_> {
 
     /// Returns the nodes of the next sync. Their version is 0 unless they are a signed list.
     pub fn select_list(&self, state: &State) -> PeerList {
-        let keeps_monitors = |signed: &SignedPeerList| {
-            self.network.roles.monitors.is_empty() || (signed.has_role_commitment() && !signed.lacks_roles())
-        };
-        match self.verify_stored_list(state) {
-            Some((list, signed))
-                if signed.version() >= self.network.minimum_list_version && keeps_monitors(&signed) =>
-            {
-                list
-            }
-            _ if self.given_peers.is_empty() => self.network.to_peer_list(),
-            _ => PeerList::new(0, self.given_peers.to_vec()),
+        match self.verify_stored_list(state).and_then(|(list, signed)| self.apply_list(list, &signed)) {
+            Some(list) => list,
+            None if self.given_peers.is_empty() => self.network.to_peer_list(),
+            None => PeerList::new(0, self.given_peers.to_vec()),
         }
+    }
+
+    /// Returns `list` with the roles that apply, or `None` if it is older than the network file or cannot have its monitors.
+    fn apply_list(&self, list: PeerList, signed: &SignedPeerList) -> Option<PeerList> {
+        let mut roles = self.network.select_roles(&list, signed);
+        let monitor_count = roles.monitors.len();
+        roles.remove_peers(&list.peers);
+        let keeps_monitors = monitor_count == 0
+            || (signed.states_roles()
+                && roles.monitors.len() == monitor_count
+                && roles.check(&list.peers).is_ok());
+        (signed.version() >= self.network.minimum_list_version && keeps_monitors)
+            .then_some(PeerList { roles, ..list })
     }
 
     /// Returns the requirement for the successors of `signed`, if that meets `requirement`.

@@ -167,3 +167,17 @@ fn evictions_and_resumptions_are_no_loss_but_their_rollback_is() {
         earlier.is_withdrawn(create_id(7)) && earlier.find_send(create_id(6002)).unwrap().is_resend_disabled
     );
 }
+
+#[test]
+fn list_of_release_0_4_keeps_the_entries_of_the_network_file() {
+    let text = include_str!("../../../superblock-cli/tests/fixtures/release-0.4.0/network.toml");
+    let bytes = include_bytes!("../../../superblock-cli/tests/fixtures/release-0.4.0/peers.toml");
+    let mut network = NetworkFile::parse(&TextFile::new(Path::new("network.toml"), text.into())).unwrap();
+    let key = superblock_wire::KeyPair::from_private_key([7; 32]).public_key();
+    network.roles.entries = vec![format!("{key}@wss://entry.example").parse().unwrap()];
+    let (rules, mut state) = (ListRules { network: &network, given_peers: &[] }, State::default());
+    assert_eq!(rules.import_list(&mut state, bytes), Some(Ok(true)));
+    let list = rules.select_list(&state);
+    assert!(list.version > 0);
+    assert_eq!(list.roles, network.roles);
+}

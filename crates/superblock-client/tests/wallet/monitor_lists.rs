@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use superblock_client::{ClientError, PeerListError};
-use superblock_wire::{KeyPair, PeerList, Roles, SignedPeerList, datagram::DatagramRequest};
+use superblock_wire::{KeyPair, NetworkFile, PeerList, Roles, SignedPeerList, datagram::DatagramRequest};
 
 use crate::support::*;
 
@@ -93,6 +93,30 @@ async fn wallet_without_monitors_learns_them_and_stores_no_list_without_its_role
         let report = client.sync(TIMEOUT).await.unwrap();
         assert_eq!((report.list_version, report.is_attested), expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_list_newer_than_the_network_file_removes_its_monitors() {
+    for (minimum_list_version, is_attested) in [(0, true), (5, true), (4, false)] {
+        let mut network = create_network();
+        network.network_file.minimum_list_version = minimum_list_version;
+        let client = network.open_client();
+        client.import_peer_list(&sign_list(&network, 5, 8..16, Roles::default()).to_toml()).await.unwrap();
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert_eq!((report.list_version, report.is_attested), (5, is_attested), "{minimum_list_version}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_from_before_a_peer_became_a_monitor_is_not_used() {
+    let network = create_network();
+    let NetworkFile { peers, roles, .. } = &network.network_file;
+    let list = PeerList::new(5, [peers.as_slice(), &roles.monitors].concat());
+    let bytes = list.sign(network.network_file.genesis_hash(), &create_publisher()).unwrap().to_toml();
+    let client = network.open_client();
+    client.import_peer_list(&bytes).await.unwrap();
+    let report = client.sync(TIMEOUT).await.unwrap();
+    assert_eq!((report.list_version, report.is_attested), (0, true));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ mod exchange;
 
 use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 
-use arc_swap::{ArcSwap, ArcSwapOption};
+use arc_swap::ArcSwapOption;
 pub(crate) use exchange::exchange_lists;
 use parking_lot::Mutex;
 use superblock_chain::Hash;
@@ -107,8 +107,8 @@ impl ActiveList {
 pub struct PeerListStore {
     config: ArcSwapOption<StoreConfig>,
     current: ArcSwapOption<ServedList>,
-    /// The machines of the configuration, and the least version of a list that replaces them.
-    configured: ArcSwap<(ActiveList, u64)>,
+    /// The network file, with the configuration's further peers.
+    configured: ArcSwapOption<NetworkFile>,
     /// The result of `configured` and `current`.
     active: watch::Sender<Arc<ActiveList>>,
     /// Makes the verification, the write and the publication one step.
@@ -133,31 +133,30 @@ impl PeerListStore {
     /// Until the node has a signed list, it relays the claims of the peers of `network` and of `other_peers`.
     pub fn set_configured_peers(&self, network: &NetworkFile, other_peers: &[PeerAddress]) {
         let peers = BTreeSet::from_iter(network.peers.iter().chain(other_peers).cloned());
-        let mut list = ActiveList { peers: Arc::default(), roles: network.roles.clone() };
+        let list = ActiveList { peers: Arc::default(), roles: network.roles.clone() };
         // A seed that is a monitor or an entry is no peer.
-        let is_peer = |peer: &PeerAddress| list.find_role(&peer.key).is_none();
-        list.peers = Arc::new(peers.into_iter().filter(is_peer).collect());
+        let peers = peers.into_iter().filter(|peer| list.find_role(&peer.key).is_none()).collect();
         let _guard = self.write_lock.lock();
-        self.configured.store(Arc::new((list, network.minimum_list_version)));
+        self.configured.store(Some(Arc::new(NetworkFile { peers, ..network.clone() })));
         self.update_active_list();
     }
 
     /// The caller holds `write_lock`.
     fn update_active_list(&self) {
-        let ((configured, minimum_version), current) = (&**self.configured.load(), self.current.load());
-        let (mut peers, mut roles) = (configured.peers.clone(), configured.roles.clone());
-        if let Some(served) = current.as_ref().filter(|served| served.list.version() >= *minimum_version) {
-            peers = Arc::new(served.verified.peers.clone());
-            if served.list.has_role_commitment() && !served.list.lacks_roles() {
-                roles = served.verified.roles.clone();
+        let (peers, mut roles) = match (self.configured.load().as_ref(), self.current.load().as_ref()) {
+            (Some(network), Some(served)) if served.list.version() >= network.minimum_list_version => {
+                (served.verified.peers.clone(), network.select_roles(&served.verified, &served.list))
             }
-        }
+            (Some(network), _) => (network.peers.clone(), network.roles.clone()),
+            (None, Some(served)) => (served.verified.peers.clone(), served.verified.roles.clone()),
+            (None, None) => Default::default(),
+        };
         roles.remove_peers(&peers);
-        self.active.send_replace(Arc::new(ActiveList { peers, roles }));
+        self.active.send_replace(Arc::new(ActiveList { peers: Arc::new(peers), roles }));
     }
 
-    /// Returns a receiver of the peers and the roles, which changes with each list, publisher and configuration. The network
-    /// file's roles apply until a list states others.
+    /// Returns a receiver of the peers and the roles, which changes with each list, publisher and configuration. The roles
+    /// are those of [`NetworkFile::select_roles`].
     pub(crate) fn subscribe_active_list(&self) -> watch::Receiver<Arc<ActiveList>> {
         self.active.subscribe()
     }
