@@ -45,7 +45,7 @@ pub use metrics::NodeMetrics;
 pub use node::{Node, NodeError};
 pub use peer_list::{AdoptListError, PEER_LIST_FILE_NAMES, PeerListStore};
 pub use pool::SubmitError;
-pub use readiness::{Problem, ProblemSet, READINESS_LEASE};
+pub use readiness::{Problem, ProblemSet, READINESS_LEASE, RESTORE_MARKER_NAME};
 pub use snapshot::Snapshot;
 pub use store_publisher::StorePublisher;
 pub use sync::{KEPT_CHAIN_PREFIX, MAXIMUM_CLOCK_DRIFT, verify_kept_chains};

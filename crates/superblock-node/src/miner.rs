@@ -1,4 +1,4 @@
-//! The rate-limited miner. It mines only while the node is ready or awaits a heavier chain's blocks, and its clock is not disputed.
+//! The rate-limited miner. It mines only while the node is ready or a heavier chain's download has stalled, and its clock is not disputed.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},

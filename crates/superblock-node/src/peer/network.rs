@@ -143,7 +143,9 @@ impl PeerNetwork {
             operation.record_progress();
             let peers = self.list_peers();
             let dial_deadline = self.begin_dials(&peers);
-            self.remembered_peers.update_peers(&peers, Instant::now());
+            if !self.monitor.is_starting_miner() {
+                self.remembered_peers.update_peers(&peers, Instant::now());
+            }
             self.update_status(&peers);
             drop(peers);
             tokio::select! {
@@ -476,6 +478,7 @@ impl PeerNetwork {
         if self.config.is_discovery_enabled {
             self.learn_addresses(&hello, socket_address.ip(), address.is_some());
         }
+        self.monitor.record_hello(&hello.announcement);
         self.next_peer_id += 1;
         let (peer, driver) =
             Peer::new(self.next_peer_id, socket_address, address, hello.announcement, latency);

@@ -3,7 +3,7 @@
 //! A peer may lie in both directions. So more work counts only once it is [proved](super::heavier_chains), and a claim of no more
 //! work only if enough other evidence agrees. A node is ready when all of these hold:
 //!
-//! 1. **No distant chain is proved.** That ends the readiness of a ready node too, if a seed or listed peer claims the chain's work.
+//! 1. **No distant chain is proved.** That ends the readiness of a ready node too, whichever peer has proved it.
 //! 2. **Each claim of more work has had its wait** of [`CLAIM_TIMEOUT`], which only new blocks restart. All keys but the seeds'
 //!    and the listed ones share one wait, since keys cost nothing. An inbound peer has no key, and delays only a miner with an old tip.
 //! 3. **An outbound peer confirms the tip**, unless the node has no seeds:
@@ -39,7 +39,7 @@ const FORK_DATA_TIMEOUT: Duration = Duration::from_secs(20);
 const LISTENING_DURATION: Duration = Duration::from_secs(4);
 /// How long a quorum of settled peers must last, so that a heavier chain can cross a few hops.
 const SETTLED_DELAY: Duration = Duration::from_millis(500);
-/// The time without a new block of a distant chain after which any miner continues its own. Otherwise a peer that repeats
+/// The time without a new header or block of a distant chain after which a miner continues its own. Otherwise a peer that repeats
 /// the same blocks would stop the miners whose work ends that chain's lead.
 const MINING_DELAY: Duration = Duration::from_secs(300);
 /// The ready seeds that confirm a tip while most others do not answer.
@@ -63,16 +63,23 @@ pub(crate) enum Stage {
     )]
     UnconfirmedTip { supporter_count: usize, heard_count: usize, seed_count: usize },
     #[error(
-        "the tip is old, and {heard_count} of {voter_count} listed or earlier peers have no newer blocks; the node needs over half, \
-         and briefly awaits the rest; if they are gone for good, remove them from its list, or set `trusted_tip` to {tip_hash}"
+        "the tip is old, and {heard_count} of {voter_count} listed or earlier peers have no newer blocks; the node needs \
+         {required_count}, and briefly awaits the rest; if they are gone for good, remove them from its list, or set `trusted_tip` to {tip_hash}"
     )]
-    UnheardPeers { tip_hash: Hash, heard_count: usize, voter_count: usize },
+    UnheardPeers { tip_hash: Hash, heard_count: usize, required_count: usize, voter_count: usize },
+    #[error(
+        "the tip is old, and this miner knows no peer that could have newer blocks; add the network's nodes to `peers`, \
+         or if none has newer blocks, set `trusted_tip` to {tip_hash}"
+    )]
+    NoKnownPeers { tip_hash: Hash },
 }
 
 impl Stage {
     pub fn get_status(self) -> SyncStatus {
         match self {
-            Self::UnconfirmedTip { .. } | Self::UnheardPeers { .. } => SyncStatus::Settled,
+            Self::UnconfirmedTip { .. } | Self::UnheardPeers { .. } | Self::NoKnownPeers { .. } => {
+                SyncStatus::Settled
+            }
             _ => SyncStatus::Behind,
         }
     }
@@ -84,7 +91,7 @@ impl Stage {
             Self::Connecting => Problem::Connecting,
             Self::AwaitingProof { .. } | Self::CatchingUp { .. } => Problem::CatchingUp,
             Self::UnconfirmedTip { .. } => Problem::UnconfirmedTip,
-            Self::UnheardPeers { .. } => Problem::UnheardPeers,
+            Self::UnheardPeers { .. } | Self::NoKnownPeers { .. } => Problem::UnheardPeers,
         }
     }
 }
@@ -192,8 +199,6 @@ struct Conditions {
     quorum_since: Option<Instant>,
     /// By `listed_key`. Never refreshed, so that reconnecting or raising a claim gains no time.
     claim_times: HashMap<Option<PublicKey>, Instant>,
-    /// When the node was last ready, if it has had no fault and no isolation since.
-    ready_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -223,18 +228,12 @@ impl ReadinessDecision {
             self.reset_conditions(rules);
             return Some(Stage::BelowMinimumWork { tip_work, minimum_work });
         }
-        let is_claimed = |work: Work| {
-            state
-                .list_claimants(PeerKind::Listed)
-                .any(|peer| peer.claimed_work >= work.min(state.tip.get_leading_work()))
-        };
         self.heavier_chains.list_deadlines().for_each(|deadline| timer.schedule_update(deadline));
-        let proven_works = self.heavier_chains.list_chains(now).map(|chain| chain.tip.work);
-        let proven_work = proven_works.filter(|work| !state.is_ready || is_claimed(*work)).max();
+        let proven_work = self.heavier_chains.list_chains(now).map(|chain| chain.tip.work).max();
         if state.is_ready {
             self.has_been_ready = true;
-            self.conditions = Conditions { ready_time: Some(now), ..Conditions::default() };
-            self.heavier_chains.reset_block_progress();
+            self.conditions = Conditions::default();
+            self.heavier_chains.reset_progress();
             let stage = proven_work.map(|proven_work| Stage::CatchingUp { tip_work, proven_work });
             return stage.or_else(|| self.known_peers.find_stage(rules, state, timer));
         }
@@ -276,11 +275,10 @@ impl ReadinessDecision {
     }
 
     /// Returns whether a node that a distant chain keeps unready may mine on its own tip, which an outbound peer must share.
-    /// A running miner continues until that chain replaces its tip, unless most seeds claim more work.
+    /// That chain may have stable blocks, so the miner competes with it only once its download has stopped advancing.
     pub fn permits_mining(&mut self, rules: &ReadinessRules, state: &Observation, timer: &mut Timer) -> bool {
         let (chains, now) = (&self.heavier_chains, timer.now);
-        let is_running = self.conditions.ready_time > chains.overtaking_time && !state.is_outvoted();
-        (is_running || chains.advance_time.is_some_and(|time| now >= time + MINING_DELAY))
+        chains.advance_time.is_some_and(|time| now >= time + MINING_DELAY)
             && chains.list_chains(now).next().is_some()
             && state.kept_work.is_none()
             && state.list_peers(PeerKind::Discovered).any(|peer| peer.claimed_work <= state.tip.block.work)

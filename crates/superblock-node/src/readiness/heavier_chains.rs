@@ -1,6 +1,6 @@
 //! The heavier chains whose work is proved, and the progress of their downloads. This module performs no I/O and reads no clock.
 //!
-//! A chain is *distant* if it leads the tip by over k blocks, or is heavier and replaces a block that is k deep. No minority of
+//! A chain is *distant* if it leads the tip by over k blocks, or is heavier and forks k deep in either chain. No minority of
 //! the miners can prove that work, by an audit or by valid headers, so the proof counts whoever gave it. It lapses after
 //! [`PROOF_TIMEOUT`] without progress, because the only peer that has the blocks may have failed.
 //!
@@ -25,7 +25,7 @@ const CLOSE_RACE_RATIO: f64 = 0.8;
 pub(crate) struct ProvenChain {
     /// Its last known block. After an audit, `work` is the proven part of that block's work.
     pub tip: BlockReference,
-    /// A block of it that is not stored, at a height that is at least k deep.
+    /// A block of it that is not stored, at a height that is at least k deep in it or in the stored chain.
     pub replacing_block: Option<BlockReference>,
 }
 
@@ -56,14 +56,13 @@ pub(super) struct HeavierChains {
     close_race: Option<(Instant, Option<ProvenChain>)>,
     /// The last proof of more work, block of a distant chain, or batch of a deep fork's headers. Repeated downloads count.
     pub progress_time: Option<Instant>,
-    /// The last proof of more work, or block above `highest_block_work`.
+    /// The last proof of more work, header above `highest_header_work`, or block above `highest_block_work`.
     pub advance_time: Option<Instant>,
     /// The last block of a distant chain, or new block of an unfinished download.
     pub block_time: Option<Instant>,
     /// The last valid headers or opened blocks of a deep fork that have not shown more work yet, from an outbound peer.
     pub fork_data_time: Option<Instant>,
-    /// When a distant chain's blocks last reached the work of the tip, which they therefore replace.
-    pub overtaking_time: Option<Instant>,
+    highest_header_work: Work,
     highest_block_work: Work,
 }
 
@@ -77,14 +76,17 @@ impl HeavierChains {
             ChainEvent::HeadersValidated { chain, is_outbound } => {
                 if is_outbound && chain.replacing_block.is_some() {
                     (self.progress_time, self.fork_data_time) = (Some(now), Some(now));
+                    if chain.tip.work > self.highest_header_work {
+                        (self.highest_header_work, self.advance_time) = (chain.tip.work, Some(now));
+                    }
                 }
             }
             ChainEvent::BlocksReceived { chain, work } => {
+                // The fork may have become deep since its headers were validated.
+                self.record_proof(chain, local, now);
                 // The tip may have passed the proven work during a long download, or have become this block.
                 if chain.replacing_block.is_some() || chain.is_distant(local) {
                     (self.progress_time, self.block_time) = (Some(now), Some(now));
-                    self.overtaking_time =
-                        self.overtaking_time.max((work >= local.block.work).then_some(now));
                 }
                 // A finished download, such as that of each new block, must not renew a stalled claim.
                 if work > self.highest_block_work && work < chain.tip.work {
@@ -139,9 +141,9 @@ impl HeavierChains {
         }
     }
 
-    /// Makes the blocks of the next catch-up count as new, although a fork's can have less work than earlier ones.
-    pub fn reset_block_progress(&mut self) {
-        self.highest_block_work = 0;
+    /// Makes the headers and blocks of the next catch-up count as new, although a fork's can have less work than earlier ones.
+    pub fn reset_progress(&mut self) {
+        (self.highest_header_work, self.highest_block_work) = (0, 0);
     }
 
     /// Returns the times at which the chains lapse without progress.

@@ -1,15 +1,18 @@
 //! Decides whether a node has heard the peers that it knows, which it must before it mines on an old tip or vouches for one. This
-//! module performs no I/O and reads no clock. `journal/readiness-by-proof.md` has the counterexamples to simpler rules.
+//! module performs no I/O and reads no clock.
 //!
 //! A peer is *heard* once it answers a poll with no more work than the tip, and is not catching up. The *voters* are the listed
-//! peers, or else the seeds, or else the remembered peers. The node needs, without a time limit, one of these:
+//! peers, or else the seeds, or else the remembered peers. Without a time limit, the node needs the operator to trust the tip, or:
 //!
-//! - It has heard more than half of the voters. A listed node counts itself, unless it mines.
-//! - A ready listed peer confirms the tip, which that peer vouches for anyway. This is not enough for a miner.
-//! - Any two ready peers confirm it, if the voters are remembered peers. Those cost an attacker nothing, so they cannot have a veto.
-//! - The operator trusts the tip.
+//! | node | needs |
+//! |---|---|
+//! | a miner with a restored directory | every voter, because any of them may have its tip from this miner |
+//! | another miner | over half of the voters, itself included if it is listed |
+//! | the same, without voters | the blocks of a peer that was ready with more work when it connected |
+//! | a node that does not mine | over half of the voters, or a ready listed peer, or two ready peers instead of remembered voters |
 //!
-//! From then on a miner waits `minority_timeout` for all other known peers, and any other node for one round of polls.
+//! From then on a miner waits `minority_timeout` for the other voters, and a restored one for all known peers. Otherwise one pass
+//! of polls suffices.
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
@@ -48,6 +51,9 @@ struct Answers {
     /// The passes over all unheard addresses that have begun.
     pass_count: u32,
     round_end_time: Option<Instant>,
+    has_finished_pass: bool,
+    /// The least work of a peer that was ready and ahead of the tip when it connected. That readiness is not due to this node.
+    witnessed_work: Option<Work>,
     /// Since when one of the module's conditions has held.
     sufficient_since: Option<Instant>,
     is_complete: bool,
@@ -61,6 +67,8 @@ pub(super) struct KnownPeers {
     voter_count: usize,
     has_own_vote: bool,
     has_remembered_voters: bool,
+    /// Whether the data directory is from a backup, and has had no recent tip since.
+    pub is_restored: bool,
     answers: Answers,
     /// Whether the last decision lacked answers.
     needs_polls: bool,
@@ -69,9 +77,14 @@ pub(super) struct KnownPeers {
 impl KnownPeers {
     /// Sets the listed peers, the seeds and the remembered peers.
     pub fn replace_peers(&mut self, mut groups: [Vec<PeerAddress>; 3], own_key: PublicKey, is_miner: bool) {
-        self.has_own_vote = !is_miner && groups[..2].iter().flatten().any(|peer| peer.key == own_key);
+        let has_own_key = groups.each_ref().map(|group| group.iter().any(|peer| peer.key == own_key));
         groups.iter_mut().for_each(|group| group.retain(|peer| peer.key != own_key));
         let voter_index = groups.iter().position(|group| !group.is_empty()).unwrap_or(0);
+        self.has_own_vote = if is_miner {
+            voter_index < 2 && has_own_key[voter_index]
+        } else {
+            has_own_key[..2].contains(&true)
+        };
         let voters = HashSet::<_>::from_iter(groups[voter_index].iter().map(|peer| peer.key));
         let addresses =
             HashSet::<_>::from_iter(groups.into_iter().flatten().map(PeerAddress::remove_signing_key));
@@ -112,9 +125,18 @@ impl KnownPeers {
         }
     }
 
+    /// Records the first announcement of a connection, while the tip has `tip_work`.
+    pub fn record_hello(&mut self, claimed_work: Work, status: SyncStatus, tip_work: Work) {
+        if status == SyncStatus::Ready && claimed_work > tip_work {
+            let witnessed_work = self.answers.witnessed_work.get_or_insert(claimed_work);
+            *witnessed_work = claimed_work.min(*witnessed_work);
+        }
+    }
+
     pub fn finish_round(&mut self, now: Instant) {
         // A round from before the answers were forgotten does not count.
         self.answers.round_end_time = (self.answers.pass_count > 0).then_some(now);
+        self.answers.has_finished_pass |= self.answers.pass_count > 0 && self.answers.queue.is_empty();
     }
 
     /// Returns the addresses to poll, if a round is due. The previous one must have finished.
@@ -151,33 +173,83 @@ impl KnownPeers {
         state: &Observation,
         timer: &mut Timer,
     ) -> Option<Stage> {
-        let answers = &mut self.answers;
-        let has_majority = 2 * answers.heard_voter_count + usize::from(self.has_own_vote) > self.voter_count;
+        let has_heard_enough = match rules.is_miner {
+            true => self.has_miner_heard_enough(rules, state, timer),
+            false => state.is_ready || self.has_follower_heard_enough(rules, state, timer),
+        };
+        if has_heard_enough || state.is_tip_trusted {
+            (self.answers.is_complete, self.answers.claimants) = (true, HashMap::new());
+        }
+        self.request_polls(rules, state);
+        let tip_hash = state.tip.block.hash;
+        (!self.answers.is_complete && !state.is_tip_recent).then(|| match self.voter_count {
+            0 => Stage::NoKnownPeers { tip_hash },
+            voter_count => Stage::UnheardPeers {
+                tip_hash,
+                heard_count: self.answers.heard_voter_count,
+                required_count: self.count_required_voters(rules),
+                voter_count,
+            },
+        })
+    }
+
+    fn count_required_voters(&self, rules: &ReadinessRules) -> usize {
+        match rules.is_miner && self.is_restored {
+            true => self.voter_count,
+            false => (self.voter_count + 2 - usize::from(self.has_own_vote)) / 2,
+        }
+    }
+
+    fn has_heard_all_peers(&self) -> bool {
+        self.answers.heard_keys.len() == self.keys.len()
+    }
+
+    /// Returns whether `is_sufficient` has held for `minority_timeout`.
+    fn has_awaited_minority(
+        &mut self,
+        is_sufficient: bool,
+        rules: &ReadinessRules,
+        timer: &mut Timer,
+    ) -> bool {
+        let since = &mut self.answers.sufficient_since;
+        *since = is_sufficient.then(|| since.unwrap_or(timer.now));
+        since.is_some_and(|time| timer.has_passed(time + rules.minority_timeout))
+    }
+
+    fn has_miner_heard_enough(
+        &mut self,
+        rules: &ReadinessRules,
+        state: &Observation,
+        timer: &mut Timer,
+    ) -> bool {
+        let Answers { heard_voter_count, has_finished_pass, witnessed_work, .. } = self.answers;
+        if self.voter_count == 0 {
+            let has_witness = witnessed_work.is_some_and(|work| work <= state.tip.block.work);
+            return state.is_tip_recent || (has_witness && !self.is_restored);
+        }
+        self.has_awaited_minority(heard_voter_count >= self.count_required_voters(rules), rules, timer)
+            || self.has_heard_all_peers()
+            || (heard_voter_count == self.voter_count && has_finished_pass && !self.is_restored)
+    }
+
+    fn has_follower_heard_enough(
+        &mut self,
+        rules: &ReadinessRules,
+        state: &Observation,
+        timer: &mut Timer,
+    ) -> bool {
+        let has_majority = self.answers.heard_voter_count >= self.count_required_voters(rules);
         let has_ready_peer = match self.has_remembered_voters {
             true => {
                 // One node can be both an outbound and an inbound peer.
                 let outbound_count = state.count_ready_supporters(PeerKind::Discovered);
                 outbound_count.max(state.count_ready_supporters(PeerKind::Inbound) - outbound_count) >= 2
             }
-            false => !rules.is_miner && state.count_ready_supporters(PeerKind::Listed) > 0,
+            false => state.count_ready_supporters(PeerKind::Listed) > 0,
         };
-        answers.sufficient_since =
-            (has_majority || has_ready_peer).then(|| answers.sufficient_since.unwrap_or(timer.now));
-        let needs_one_round = !rules.is_miner && (has_majority || !self.has_remembered_voters);
-        let has_waited = answers.sufficient_since.is_some_and(|time| {
-            (needs_one_round && answers.round_end_time.is_some())
-                || timer.has_passed(time + rules.minority_timeout)
-        });
-        let unheard_count = self.keys.len() - answers.heard_keys.len();
-        if unheard_count == 0 || has_waited || state.is_tip_trusted || (state.is_ready && !rules.is_miner) {
-            (answers.is_complete, answers.claimants) = (true, HashMap::new());
-        }
-        let stage = Stage::UnheardPeers {
-            tip_hash: state.tip.block.hash,
-            heard_count: answers.heard_voter_count,
-            voter_count: self.voter_count,
-        };
-        self.request_polls(rules, state);
-        (!self.answers.is_complete && !state.is_tip_recent).then_some(stage)
+        let needs_one_round = has_majority || (has_ready_peer && !self.has_remembered_voters);
+        self.has_awaited_minority(has_majority || has_ready_peer, rules, timer)
+            || self.has_heard_all_peers()
+            || (needs_one_round && self.answers.round_end_time.is_some())
     }
 }

@@ -28,5 +28,6 @@ pub(crate) use self::{
 };
 pub use self::{
     lease::READINESS_LEASE,
+    monitor::RESTORE_MARKER_NAME,
     problems::{Problem, ProblemSet},
 };

@@ -31,6 +31,8 @@ use crate::{
     sync::SyncContext,
 };
 
+/// An empty file with this name marks a data directory that is from a backup. The node deletes it once it is ready with a recent tip.
+pub const RESTORE_MARKER_NAME: &str = "node.restored";
 /// The least time between two decisions that the events of downloads cause.
 const EVENT_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -75,6 +77,9 @@ impl ReadinessMonitor {
         events: mpsc::UnboundedReceiver<ChainEvent>,
         config: &NodeConfig,
     ) -> Self {
+        let mut decision = ReadinessDecision::default();
+        let marker_path = context.chain.directory.path().join(RESTORE_MARKER_NAME);
+        decision.known_peers.is_restored = !matches!(marker_path.try_exists(), Ok(false));
         Self {
             events,
             first_event: None,
@@ -89,7 +94,7 @@ impl ReadinessMonitor {
             },
             own_key: config.key_pair.public_key(),
             polls: PeerPolls::new(context.chain.handle.clone(), config),
-            decision: ReadinessDecision::default(),
+            decision,
             audits: ClaimAudits::new(context.clone(), config.peers.source_ip),
             clock_checks: ClockChecks::new(context.clone()),
             context,
@@ -99,6 +104,17 @@ impl ReadinessMonitor {
     /// Sets the outbound peers of the node's earlier runs, before the first decision.
     pub fn set_remembered_peers(&mut self, peers: &[PeerAddress]) {
         self.polls.remembered_peers = peers.to_vec();
+    }
+
+    /// Records the first announcement of a connection, before any download from it.
+    pub fn record_hello(&mut self, announcement: &Announcement) {
+        let tip_work = self.context.chain.handle.load_snapshot().tip().work;
+        self.decision.known_peers.record_hello(announcement.tip.work, announcement.status, tip_work);
+    }
+
+    /// Returns whether the node is a miner that has not been ready yet. Its new peers may have their tip from it.
+    pub fn is_starting_miner(&self) -> bool {
+        self.rules.is_miner && !self.has_been_ready()
     }
 
     /// Returns whether the node has been ready since its start.
@@ -163,6 +179,15 @@ impl ReadinessMonitor {
         if state.has_fault {
             self.decision.reset_conditions(&self.rules);
             (stage, status) = (None, SyncStatus::Behind);
+        }
+        if state.is_ready && state.is_tip_recent && std::mem::take(&mut self.decision.known_peers.is_restored)
+        {
+            let chain = chain.clone();
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = chain.directory.remove_file(RESTORE_MARKER_NAME) {
+                    tracing::warn!(file = RESTORE_MARKER_NAME, %error, "cannot remove the marker of a restore");
+                }
+            });
         }
         let mining_tip =
             self.decision.permits_mining(&self.rules, &state, &mut self.timer).then(|| snapshot.tip());

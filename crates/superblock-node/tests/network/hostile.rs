@@ -146,7 +146,7 @@ async fn second_pass_must_repeat_the_proven_headers() {
 }
 
 /// The peer proves a heavier fork, serves enough of it to be staged on disk, and then answers the
-/// requests for bodies with `refusal`.
+/// requests for bodies with `refusal`. The proof keeps the node unready.
 async fn assert_withheld_bodies_leave_nothing(refusal: Option<PeerResponse>) {
     let chain = create_chain(7000, 100);
     let heavier = mine_branch(&chain, 0, 7050, BLOCK_INTERVAL, "withheld");
@@ -159,8 +159,9 @@ async fn assert_withheld_bodies_leave_nothing(refusal: Option<PeerResponse>) {
     let expected_files = list_files(directory);
     peer.run_until_closed(node.address()).await;
     wait_until("the staged files are removed", || list_files(directory) == expected_files).await;
-    assert_eq!((node.get_tip(), node.is_ready()), (get_tip(&chain), true));
+    assert_eq!((node.get_tip(), node.is_ready()), (get_tip(&chain), false));
     assert_eq!(node.submit_chain(&heavier).await, get_tip(&heavier));
+    node.wait_for_chain(&heavier).await;
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::{net::Ipv6Addr, time::Duration};
 
 use superblock_chain::MemoryChain;
-use superblock_node::{MinerConfig, NodeConfig, Problem};
+use superblock_node::{MinerConfig, NodeConfig, Problem, RESTORE_MARKER_NAME};
 use superblock_wire::PeerAddress;
 use tokio::time::sleep;
 
@@ -64,6 +64,51 @@ async fn miner_without_seeds_takes_the_blocks_of_a_peer_that_dials_it_before_it_
     sleep(Duration::from_millis(300)).await;
     ScriptedPeer::new(&chain).start_session(miner.address()).await;
     assert_keeps_new_blocks(&miner).await;
+}
+
+#[tokio::test]
+async fn miner_that_knows_no_peer_awaits_the_operator_although_new_nodes_follow_it_and_it_restarts() {
+    let (old_chain, _) = create_chains();
+    let miner = NodeSetup::new(&old_chain, &[]).change_config(enable_mining).start().await;
+    let seeds = [miner.address()];
+    let followers =
+        futures_util::future::join_all([(); 2].map(|()| TestNode::start(&old_chain, &seeds))).await;
+    for follower in &followers {
+        follower.wait_for_chain(&old_chain).await;
+    }
+    assert_awaits_peers(&miner).await;
+    let miner = miner.stop().await.start().await;
+    assert_awaits_peers(&miner).await;
+    assert!(miner.node.handle().problems().describe_problems()[0].contains("knows no peer"));
+    miner.node.handle().set_trusted_tip(Some(get_tip(&old_chain).hash));
+    wait_until("the miner has mined", || miner.get_tip() != get_tip(&old_chain)).await;
+}
+
+#[tokio::test]
+async fn one_dead_listed_node_of_three_stops_only_a_restored_miner() {
+    let (old_chain, chain) = create_chains();
+    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 5).await);
+    let (peer_address, peer_setup) = (peer.address().clone(), peer.stop().await);
+    let create_setup = |other_peer: &TestNode| {
+        let setup = NodeSetup::new(&old_chain, &[other_peer.address(), &peer_address]);
+        setup.change_config(enable_mining).change_config(|config| {
+            config.relayed_peers =
+                vec![PeerAddress::from_key_pair(&config.key_pair, ([127, 0, 0, 1], 1).into())];
+        })
+    };
+    let miner = create_setup(&old_peer).start().await;
+    wait_until("the miner has mined", || miner.get_tip() != get_tip(&old_chain)).await;
+    tokio::join!(miner.stop(), old_peer.stop());
+
+    let old_peer = TestNode::start(&old_chain, &[]).await;
+    let setup = create_setup(&old_peer);
+    let marker_path = setup.config.data_directory.join(RESTORE_MARKER_NAME);
+    std::fs::write(&marker_path, []).unwrap();
+    let miner = setup.start().await;
+    assert_awaits_peers(&miner).await;
+    let _peer = peer_setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
+    wait_until("the miner has removed the marker", || !marker_path.exists()).await;
 }
 
 #[tokio::test]

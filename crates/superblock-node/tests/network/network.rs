@@ -95,7 +95,10 @@ async fn orphaned_transaction_is_mined_again() {
 #[tokio::test]
 async fn miner_fills_a_timestamp_gap_with_valid_blocks() {
     let (chain, start_time) = (create_chain(10, 3000), get_unix_time());
-    let miner = NodeSetup::new(&chain, &[]).change_config(|config| config.miner = FAST_MINER).start().await;
+    let setup = NodeSetup::new(&chain, &[]).change_config(|config| {
+        (config.miner, config.trusted_tip) = (FAST_MINER, Some(get_tip(&chain).hash));
+    });
+    let miner = setup.start().await;
     let validator = TestNode::start(&chain, &[miner.address()]).await;
     let read_timestamp =
         || validator.node.handle().load_snapshot().view().read_tip().unwrap().header.timestamp;

@@ -194,7 +194,7 @@ async fn first_peer_has_a_full_block_as_soon_as_a_slow_uplink_permits() {
 }
 
 #[tokio::test]
-async fn ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then_ready_on_it() {
+async fn ready_miner_names_a_deep_fork_and_mines_nothing_during_its_download_and_is_then_ready_on_it() {
     let trunk = create_chain(100, 6000);
     let (old_chain, chain) =
         (extend_chain(&trunk, 3000), mine_branch(&trunk, 100, 6000, BLOCK_INTERVAL, "fork"));
@@ -217,8 +217,10 @@ async fn ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then
     tokio::spawn(server);
     node.node.handle().replace_seeds(vec![forked_seed.address().clone(), address]);
     wait_for_known_work(&node, get_tip(&chain).work).await;
+    wait_until("the node is unready", || !node.is_ready()).await;
     let block_count = count_mined_blocks();
-    wait_until("the unready node mines", || count_mined_blocks() > block_count + 1 && !node.is_ready()).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert!(count_mined_blocks() <= block_count + 1, "the unready node has started a new block");
     script_sender.send_replace(script);
     let transaction = build_transaction("fork", 101);
     wait_until("the node is ready on the fork", || {
@@ -239,6 +241,20 @@ async fn ready_node_becomes_unready_although_the_first_bodies_of_a_fork_end_near
         Some(response).filter(|_| !matches!(request, PeerRequest::Bodies(blocks) if blocks[0].0 > 101))
     });
     node.node.handle().replace_seeds(vec![forked_seed.address().clone(), peer.start_listener().await]);
+    wait_until("the node is unready", || !node.is_ready()).await;
+}
+
+/// The fork replaces only 20 blocks, and leads by fewer than k.
+#[tokio::test]
+async fn ready_node_becomes_unready_for_an_inbound_fork_that_has_stable_blocks_of_its_own() {
+    let trunk = create_chain(100, 50);
+    let (old_chain, chain) = (extend_chain(&trunk, 20), mine_branch(&trunk, 100, 45, BLOCK_INTERVAL, "fork"));
+    let node = TestNode::start(&old_chain, &[]).await;
+    node.wait_for_chain(&old_chain).await;
+    let peer = ScriptedPeer::new(&chain).filter_responses(|request, response| {
+        (!matches!(request, PeerRequest::Bodies(_))).then_some(response)
+    });
+    peer.start_session(node.address()).await;
     wait_until("the node is unready", || !node.is_ready()).await;
 }
 

@@ -60,7 +60,8 @@ pub struct Settings {
     /// Serve this list from `superblock peer-list sign` to wallets, and pass it to other nodes.
     #[arg(long, value_name = "FILE")]
     pub peer_list: Option<PathBuf>,
-    /// Mine while the node is ready.
+    /// Mine while the node is ready, or once a heavier chain's download has stalled for 5 minutes. Without peers, a tip that is
+    /// over 10 block intervals old needs --trusted-tip.
     #[arg(long)]
     pub mine: bool,
     /// This miner's mean time per block, until the difficulty has grown 1,024-fold [default: a
@@ -71,7 +72,7 @@ pub struct Settings {
     /// Stay unready, so that wallets and load balancers turn to other nodes before maintenance.
     #[arg(long)]
     pub drain: bool,
-    /// Continue from this old tip although most known peers do not answer. If they have newer blocks, a miner can replace
+    /// Continue from this old tip although known peers do not answer, or a miner knows none. If they have newer blocks, a miner can replace
     /// those. The problem `unheard_peers` states the hash, and any other tip ignores it.
     #[arg(long, value_name = "HASH")]
     pub trusted_tip: Option<Hash>,

@@ -319,12 +319,12 @@ fn proof_outlasts_its_peer_and_a_fault() {
 }
 
 #[test]
-fn proof_of_a_stranger_delays_a_start_and_ends_no_readiness() {
-    for (is_ready, expected_seconds) in [(false, PROOF_SECONDS), (true, 0)] {
+fn proof_of_an_inbound_peer_delays_a_start_and_ends_readiness() {
+    for is_ready in [false, true] {
         let mut node = Simulation::with_claimant(PeerKind::Inbound, is_ready);
         node.state.peers[0].claimed_work += 1;
         let unready_seconds = node.list_unready_seconds(|_, _| Some(create_headers(CLAIMED_WORK, false)));
-        assert_seconds(unready_seconds, 0..expected_seconds);
+        assert_seconds(unready_seconds, 0..PROOF_SECONDS);
     }
 }
 
@@ -413,21 +413,36 @@ fn close_race_counts_once_a_day_and_only_with_most_of_the_work() {
 }
 
 #[test]
-fn distant_chain_stops_a_starting_or_outvoted_miner_for_a_bounded_time_and_no_running_one() {
+fn distant_chain_stops_any_miner_until_its_download_has_stalled() {
     let chain = create_chain(1500, true);
-    for (was_ready, is_outvoted, delay) in
-        [(true, false, Duration::ZERO), (true, true, MINING_DELAY), (false, false, MINING_DELAY)]
-    {
+    for (was_ready, is_outvoted) in [(true, false), (true, true), (false, false)] {
         let mut node = Simulation::with_claimant(PeerKind::Seed, was_ready);
         node.state.has_heavier_majority = is_outvoted;
         node.step(Some(create_headers(1500, true)));
         for seconds in 0..400 {
             assert!(node.step(Some(create_blocks(501, chain))).is_some());
-            assert_eq!(node.permits_mining(), seconds >= delay.as_secs(), "after {seconds} s");
+            assert_eq!(node.permits_mining(), seconds >= MINING_DELAY.as_secs(), "after {seconds} s");
         }
         node.step(Some(create_blocks(TIP_WORK + 1, chain)));
         assert!(!node.permits_mining(), "the miner continues on a tip that is being replaced");
     }
+}
+
+#[test]
+fn miner_waits_while_new_headers_of_an_audited_fork_arrive() {
+    let mut node = Simulation::with_claimant(PeerKind::Seed, true);
+    node.step(Some(create_audit(CLAIMED_WORK, 1500)));
+    for seconds in 0..800 {
+        assert!(node.step(Some(create_headers(501 + Work::from(seconds.min(400)), true))).is_some());
+        assert_eq!(node.permits_mining(), seconds >= 400 + MINING_DELAY.as_secs(), "after {seconds} s");
+    }
+}
+
+#[test]
+fn fork_that_becomes_deep_during_its_download_ends_readiness() {
+    let mut node = Simulation::with_claimant(PeerKind::Seed, true);
+    assert_eq!(node.step(Some(create_headers(TIP_WORK + 5, false))), None);
+    assert!(node.step(Some(create_blocks(990, create_chain(TIP_WORK + 5, true)))).is_some());
 }
 
 #[test]
@@ -441,8 +456,25 @@ fn miner_with_an_old_tip_awaits_inbound_peers_and_their_claims() {
     ] {
         let mut node = Simulation::new(&peers);
         (node.rules.seed_count, node.rules.is_miner) = (0, is_miner);
-        node.state.is_tip_recent = is_tip_recent;
+        (node.state.is_tip_recent, node.state.is_tip_trusted) = (is_tip_recent, is_miner && !is_tip_recent);
         assert_eq!(node.find_ready_second(), Some(expected));
+    }
+}
+
+#[test]
+fn miner_with_an_old_tip_and_no_known_peer_needs_the_blocks_of_a_peer_that_was_ready_without_it() {
+    for (claimed_work, status, is_restored, expected) in [
+        (TIP_WORK + 36, SyncStatus::Ready, false, Some(LISTENING_SECONDS)),
+        (TIP_WORK + 36, SyncStatus::Ready, true, None),
+        (TIP_WORK + 36, SyncStatus::Settled, false, None),
+        (TIP_WORK + 37, SyncStatus::Ready, false, None),
+        (TIP_WORK, SyncStatus::Ready, false, None),
+    ] {
+        let mut node = Simulation::with_known_peers(0, true, true);
+        node.decision.known_peers.is_restored = is_restored;
+        node.decision.known_peers.record_hello(claimed_work, status, TIP_WORK);
+        node.state.tip.block = create_block(TIP_WORK + 36);
+        assert_eq!(node.find_ready_second(), expected, "{claimed_work}, {status:?}, {is_restored}");
     }
 }
 
@@ -503,13 +535,13 @@ fn old_tip_needs_most_known_peers_at_any_time_and_a_miner_awaits_the_others() {
 
 /// A miner and its monitors may have been restored together.
 #[test]
-fn ready_peers_replace_the_majority_unless_the_node_is_a_miner_with_a_list() {
+fn ready_peers_replace_the_majority_unless_the_node_is_a_miner() {
     for (is_miner, is_listed, kind, expected) in [
         (true, true, PeerKind::Seed, None),
         (true, true, PeerKind::Discovered, None),
         (false, true, PeerKind::Discovered, None),
         (false, true, PeerKind::Listed, Some(1)),
-        (true, false, PeerKind::Inbound, Some(LISTENING_SECONDS + 60)),
+        (true, false, PeerKind::Inbound, None),
         (false, false, PeerKind::Discovered, Some(60)),
     ] {
         for status in [SyncStatus::Ready, SyncStatus::Settled] {
@@ -523,12 +555,18 @@ fn ready_peers_replace_the_majority_unless_the_node_is_a_miner_with_a_list() {
 }
 
 #[test]
-fn one_equally_old_peer_of_two_suffices_only_for_a_listed_node_that_does_not_mine() {
-    for (group_index, is_miner, expected) in [(0, false, Some(1)), (0, true, None), (2, true, None)] {
+fn one_equally_old_peer_of_two_suffices_for_a_listed_node_unless_it_is_a_restored_miner() {
+    for (group_index, is_miner, is_restored, expected) in [
+        (0, false, false, Some(1)),
+        (0, true, false, Some(LISTENING_SECONDS + 60)),
+        (0, true, true, None),
+        (2, true, false, None),
+    ] {
         let (mut node, mut groups) =
             (Simulation::with_known_peers(0, true, is_miner), <[Vec<_>; 3]>::default());
         groups[group_index] = create_addresses(0..3);
         node.decision.known_peers.replace_peers(groups, PublicKey([2; 32]), is_miner);
+        node.decision.known_peers.is_restored = is_restored;
         node.start_peers(0..1, TIP_WORK, SyncStatus::Settled);
         node.state.peers = [PeerKind::Inbound, PeerKind::Discovered]
             .map(|kind| create_peer(kind, 0, TIP_WORK, SyncStatus::Ready))
@@ -539,10 +577,26 @@ fn one_equally_old_peer_of_two_suffices_only_for_a_listed_node_that_does_not_min
 
 #[test]
 fn remembered_peers_and_other_seeds_neither_vote_nor_block_beside_a_list() {
-    for (indexes, expected) in [(0..2, Some(LISTENING_SECONDS + 60)), (1..40, None)] {
+    for (indexes, is_restored, expected) in [
+        (0..2, false, Some(LISTENING_SECONDS)),
+        (0..2, true, Some(LISTENING_SECONDS + 60)),
+        (1..40, false, None),
+    ] {
         let mut node = Simulation::with_known_peers(0, true, true);
+        node.decision.known_peers.is_restored = is_restored;
         node.decision.known_peers.replace_peers([0..2, 2..8, 8..40].map(create_addresses), OWN_KEY, true);
         node.start_peers(indexes, TIP_WORK, SyncStatus::Ready);
+        assert_eq!(node.find_ready_second(), expected);
+    }
+}
+
+/// New nodes have their tip from the miner, and can be most of a list.
+#[test]
+fn restored_miner_needs_every_voter() {
+    for (heard_count, expected) in [(6, None), (7, Some(LISTENING_SECONDS))] {
+        let mut node = Simulation::with_known_peers(7, true, true);
+        node.decision.known_peers.is_restored = true;
+        node.start_peers(0..heard_count, TIP_WORK, SyncStatus::Ready);
         assert_eq!(node.find_ready_second(), expected);
     }
 }

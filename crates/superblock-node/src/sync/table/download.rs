@@ -63,6 +63,8 @@ pub(super) struct Download {
     pub commit_time: Instant,
     /// A validated block that replaces a stable one.
     replacing_block: Option<BlockReference>,
+    /// The first validated block that is not stored.
+    first_new_block: Option<BlockReference>,
     pub deferral: Option<Deferral>,
     /// Whether only the commit of the staged blocks remains.
     pub is_ending: bool,
@@ -109,6 +111,7 @@ impl Download {
             staged_byte_count: 0,
             commit_time: now,
             replacing_block: None,
+            first_new_block: None,
             deferral: None,
             is_ending: false,
             has_store_error: false,
@@ -341,6 +344,13 @@ impl Download {
             &blocks[..blocks.partition_point(|block| block.connected.record.header.height <= stable_height)];
         self.replacing_block =
             stable_blocks.last().map(|block| block.connected.record.to_reference()).or(self.replacing_block);
+        let is_stored = |block: &BlockReference| contains_block(&context.view, block.height, block.hash);
+        if self.first_new_block.is_none_or(|block| is_stored(&block)) {
+            let get_reference = |block: &Block| block.connected.record.to_reference();
+            self.first_new_block = blocks
+                .get(blocks.partition_point(|block| is_stored(&get_reference(block))))
+                .map(get_reference);
+        }
         let tip = std::cmp::max_by_key(self.headers.validated_tip, last_block, |block| block.work);
         let (chain, is_outbound) =
             (self.build_proven_chain(context, tip), self.sources.has_outbound_member(&context.peers));
@@ -348,8 +358,15 @@ impl Download {
     }
 
     fn build_proven_chain(&mut self, context: &Context, tip: BlockReference) -> ProvenChain {
-        self.replacing_block.take_if(|block| contains_block(&context.view, block.height, block.hash));
-        ProvenChain { tip, replacing_block: self.replacing_block }
+        let view = &context.view;
+        self.replacing_block.take_if(|block| contains_block(view, block.height, block.hash));
+        // A fork that is shallow in the stored chain can have stable blocks of its own.
+        let stable_height = view.consensus().get_stable_height(view.tip_height().max(tip.height));
+        let forking_block = self.first_new_block.filter(|block| {
+            block.height <= stable_height.min(view.tip_height())
+                && !contains_block(view, block.height, block.hash)
+        });
+        ProvenChain { tip, replacing_block: self.replacing_block.or(forking_block) }
     }
 
     /// Returns when the staged blocks must be committed, although more follow.
