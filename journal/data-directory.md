@@ -44,7 +44,8 @@ Wallets resend, so a review proposed a best-effort save without the reservation 
 
 | operation | if it is refused |
 |---|---|
-| `chmod`, `chown`, `madvise`, `statfs`, `ftruncate`, the flush of a directory | It is skipped. A temporary file is created with the mode of the file that it replaces. |
+| `chmod`, `chown`, `madvise`, `statfs`, `ftruncate` | It is skipped. A temporary file is created with the mode of the file that it replaces. |
+| the flush of a directory | The whole file system is flushed ([N51](bugs/n51-refused-directory-flush.md)). |
 | a hard link, `RENAME_NOREPLACE` | The file is copied, or an empty file reserves its name. |
 | `fallocate` | The pool writes its reserve. The log has none, as without `O_TMPFILE`. |
 | a shared mapping | Segments are mapped privately. |

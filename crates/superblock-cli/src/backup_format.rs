@@ -5,7 +5,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Component, Path},
 };
 
@@ -18,9 +17,16 @@ use superblock_store::{
     CHECKSUMS_FILE_NAME, INCOMPLETE_BACKUP_FILE_NAME, LOCK_FILE_NAME, MANIFEST_FILE_NAME,
 };
 
-use crate::file_copies::{FileDigest, describe_failure, has_entry, list_directory, write_copy};
+use crate::{
+    commands::{IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME},
+    file_copies::{FileDigest, SourceFile, has_entry, list_directory, read_regular_file, write_copy},
+};
 
 const FORMAT_VERSION: u32 = 1;
+/// Enough for 100,000 files.
+const MAXIMUM_MANIFEST_BYTES: usize = 32 << 20;
+pub const PRIVATE_MODE: u32 = 0o600;
+pub const PUBLIC_MODE: u32 = 0o666;
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -46,10 +52,7 @@ impl Manifest {
         if !has_file(MANIFEST_FILE_NAME)? && !has_file(CHECKSUMS_FILE_NAME)? {
             return Ok(None);
         }
-        let read_file = |name| {
-            let path = &directory.join(name);
-            fs::read(path).with_context(describe_failure("read", path))
-        };
+        let read_file = |name| read_regular_file(&directory.join(name), MAXIMUM_MANIFEST_BYTES);
         let (bytes, checksums) = (read_file(MANIFEST_FILE_NAME)?, read_file(CHECKSUMS_FILE_NAME)?);
         let manifest: Self =
             serde_json::from_slice(&bytes).with_context(|| format!("{MANIFEST_FILE_NAME} is malformed"))?;
@@ -73,7 +76,7 @@ impl Manifest {
         let text = serde_json::to_string_pretty(self)? + "\n";
         let checksums = self.format_checksums(text.as_bytes());
         for (name, text) in [(MANIFEST_FILE_NAME, text), (CHECKSUMS_FILE_NAME, checksums)] {
-            write_copy(text.as_bytes(), Path::new(name), directory, name)?;
+            write_copy(text.as_bytes(), Path::new(name), directory, name, PUBLIC_MODE)?;
         }
         Ok(())
     }
@@ -118,4 +121,22 @@ pub fn list_node_files(directory: &Path) -> anyhow::Result<Vec<String>> {
         }
     }
     Ok(paths)
+}
+
+/// Opens the files `names` of a data directory or a backup for copying.
+///
+/// An operator's own `node.*` file may hold a key that only its directory protects, so only its owner can read the copy.
+pub fn open_sources(
+    directory: &Path,
+    names: impl IntoIterator<Item = String>,
+) -> anyhow::Result<BTreeMap<String, SourceFile>> {
+    let mut files = SourceFile::open_entries(directory, names)?;
+    for (name, file) in &mut files {
+        let mut public_names =
+            [IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME].into_iter().chain(PEER_LIST_FILE_NAMES);
+        if name.starts_with("node.") && !public_names.any(|public_name| public_name == name) {
+            file.mode &= PRIVATE_MODE;
+        }
+    }
+    Ok(files)
 }

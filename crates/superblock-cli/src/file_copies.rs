@@ -1,16 +1,23 @@
 //! Durable copies of files, with their digests.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
-    io::{self, Read, Write},
-    os::unix::fs::OpenOptionsExt,
-    path::Path,
+    io::{self, Read, Seek, Write},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
 };
 
 use anyhow::Context;
+use rustix::{
+    fs::{Mode, OFlags, openat},
+    io::Errno,
+};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use superblock_store::flush_directory;
+use superblock_net::read_opened_file;
+use superblock_store::{check_regular_file, flush_directory, open_regular_file};
+use superblock_wire::FileError;
 
 /// Small enough to stay in a core's cache from the read to the write.
 const BUFFER_BYTES: usize = 256 << 10;
@@ -27,8 +34,76 @@ pub fn describe_failure(operation: &str, path: &Path) -> impl Fn() -> String {
     move || format!("cannot {operation} {}", path.display())
 }
 
-pub fn open_file(path: &Path) -> anyhow::Result<File> {
-    File::open(path).with_context(describe_failure("read", path))
+pub fn open_directory(path: &Path) -> anyhow::Result<File> {
+    let result = File::options().read(true).custom_flags(libc::O_DIRECTORY).open(path);
+    result.with_context(describe_failure("open", path))
+}
+
+/// Reads the regular file at `path`, unless it exceeds `byte_limit`.
+pub fn read_regular_file(path: &Path, byte_limit: usize) -> Result<Vec<u8>, FileError> {
+    read_opened_file(open_regular_file(path), path, byte_limit)
+}
+
+/// Opens the regular file at the relative path `name` below `directory`, without following any symbolic link.
+pub fn open_entry(directory: &File, name: &str) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let open_component = |parent: File, component| match openat(parent, component, flags, Mode::empty()) {
+        Err(Errno::LOOP) => {
+            Err(io::Error::other(format!("{component} is a symbolic link, which is not copied")))
+        }
+        result => Ok(File::from(result?)),
+    };
+    check_regular_file(name.split('/').try_fold(directory.try_clone()?, open_component)?)
+}
+
+/// An open regular file. It stays readable after the process has changed its credentials.
+pub struct SourceFile {
+    file: File,
+    pub path: PathBuf,
+    /// The permission bits of a copy.
+    pub mode: u32,
+}
+
+impl SourceFile {
+    fn new(open_result: io::Result<File>, path: PathBuf) -> anyhow::Result<Self> {
+        let file = open_result.with_context(describe_failure("read", &path))?;
+        let mode = file.metadata().with_context(describe_failure("examine", &path))?.mode() & 0o666;
+        Ok(Self { file, path, mode })
+    }
+
+    /// Follows symbolic links, so the process must have no more permissions than whoever controls `path`.
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        Self::new(open_regular_file(path), path.to_owned())
+    }
+
+    /// Opens each of `names` below `directory` with [`open_entry`].
+    pub fn open_entries(
+        directory: &Path,
+        names: impl IntoIterator<Item = String>,
+    ) -> anyhow::Result<BTreeMap<String, Self>> {
+        // A chain can have hundreds of segments. An open reports a limit that remains too low.
+        rlimit::increase_nofile_limit(u64::MAX).ok();
+        let directory_file = open_directory(directory)?;
+        let open_source = |name: String| {
+            Self::new(open_entry(&directory_file, &name), directory.join(&name)).map(|file| (name, file))
+        };
+        names.into_iter().map(open_source).collect()
+    }
+
+    /// Returns a reader at the file's start. Two readers of one file must not overlap.
+    pub fn start_reading(&self) -> anyhow::Result<&File> {
+        (&self.file).rewind().with_context(describe_failure("read", &self.path))?;
+        Ok(&self.file)
+    }
+
+    pub fn compute_digest(&self) -> anyhow::Result<FileDigest> {
+        digest_chunks(self.start_reading()?, &self.path, |_| Ok(()))
+    }
+
+    /// Calls [`write_copy`] for this file.
+    pub fn copy_to(&self, directory: &Path, name: &str) -> anyhow::Result<FileDigest> {
+        write_copy(self.start_reading()?, &self.path, directory, name, self.mode)
+    }
 }
 
 /// Passes all bytes of `source`, the file at `path`, to `write_chunk`.
@@ -50,31 +125,26 @@ fn digest_chunks(
 }
 
 pub fn digest_file(path: &Path) -> anyhow::Result<FileDigest> {
-    digest_chunks(open_file(path)?, path, |_| Ok(()))
+    SourceFile::open(path)?.compute_digest()
 }
 
 /// Creates and flushes the file `name` below `directory`, with the bytes of `source`, the file at `source_path`.
-/// Only the owner can read a `*.key` file.
+/// It gets the permission bits `mode`, less the umask.
 pub fn write_copy(
     source: impl Read,
     source_path: &Path,
     directory: &Path,
     name: &str,
+    mode: u32,
 ) -> anyhow::Result<FileDigest> {
     let path = &directory.join(name);
     create_parent_directory(path)?;
-    let mode = if name.ends_with(".key") { 0o600 } else { 0o666 };
     let result = File::options().write(true).create_new(true).mode(mode).open(path);
     let mut file = result.with_context(describe_failure("create", path))?;
     let write_chunk = |chunk: &[u8]| file.write_all(chunk).with_context(describe_failure("write", path));
     let digest = digest_chunks(source, source_path, write_chunk)?;
     file.sync_all().with_context(describe_failure("flush", path))?;
     Ok(digest)
-}
-
-/// Like [`write_copy`], for the file at `source_path`.
-pub fn copy_file(source_path: &Path, directory: &Path, name: &str) -> anyhow::Result<FileDigest> {
-    write_copy(open_file(source_path)?, source_path, directory, name)
 }
 
 pub fn create_parent_directory(path: &Path) -> anyhow::Result<()> {
@@ -91,7 +161,7 @@ pub fn flush_directories<'a>(
         Vec::from_iter(names.into_iter().filter_map(|name| Some(name.split_once('/')?.0)));
     subdirectories.dedup();
     for path in subdirectories.into_iter().map(|name| directory.join(name)).chain([directory.to_owned()]) {
-        flush_directory(&open_file(&path)?).with_context(describe_failure("flush", &path))?;
+        flush_directory(&open_directory(&path)?).with_context(describe_failure("flush", &path))?;
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ mod file_copies;
 mod members;
 mod output;
 mod output_files;
+mod owned_directory;
 mod payment_text;
 mod peer_addresses;
 mod publisher_history;

@@ -3,14 +3,14 @@
 use std::{cell::LazyCell, collections::HashMap, fs, ops::RangeInclusive, path::Path};
 
 use anyhow::{Context, bail, ensure};
-use superblock_net::{StoredFile, read_bounded_file, read_text_file};
+use superblock_net::{decode_text_file, read_bounded_file};
 use superblock_node::AdoptListError;
 use superblock_wire::{
     EntryAddress, KeyPair, MAXIMUM_PEER_LIST_BYTES, NetworkFile, PeerAddress, PeerList, PublicKey, Roles,
     SignedPeerList, SigningKey, count_peers, parse_keys,
 };
 
-use crate::members::Member;
+use crate::{file_copies::read_regular_file, members::Member, owned_directory::OwnedDirectory};
 
 /// With fewer peers, one that claims more work and goes silent makes wallets refuse more often.
 const RECOMMENDED_PEER_COUNT: usize = 24;
@@ -82,21 +82,22 @@ fn read_nearby_public_keys(directories: &[Option<&Path>]) -> Vec<PublicKey> {
     let list_directory =
         |path: &Path| fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
     let directories = directories.iter().flatten().map(|path| path.to_path_buf());
-    let paths = list_directory(Path::new("."))
-        .chain([".".into()])
-        .chain(directories)
-        .flat_map(|path| list_directory(&path));
-    paths.filter_map(|path| read_nearby_public_key(&path)).collect()
+    let read_keys = |path: &Path| {
+        Ok(Vec::from_iter(list_directory(path).filter_map(|path| read_nearby_public_key(&path))))
+    };
+    let paths = list_directory(Path::new(".")).chain([".".into()]).chain(directories);
+    paths.flat_map(|path| OwnedDirectory::open(&path)?.run_as_owner(read_keys)).flatten().collect()
 }
 
 fn read_nearby_public_key(path: &Path) -> Option<PublicKey> {
     fs::metadata(path)
         .ok()
         .filter(|metadata| metadata.is_file() && KEY_FILE_BYTES.contains(&metadata.len()))?;
+    let file = decode_text_file(path, &read_regular_file(path, *KEY_FILE_BYTES.end() as usize).ok()?).ok()?;
     if path.extension().is_some_and(|extension| extension == "pub") {
-        parse_keys(read_text_file(path).ok()?.get_trimmed_text()).ok().map(|(key, _)| key)
+        parse_keys(file.get_trimmed_text()).ok().map(|(key, _)| key)
     } else {
-        KeyPair::load(path).ok().map(|key_pair| key_pair.public_key())
+        KeyPair::parse(&file).ok().map(|key_pair| key_pair.public_key())
     }
 }
 

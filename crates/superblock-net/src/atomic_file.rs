@@ -1,7 +1,7 @@
 //! Durable, atomic file replacement.
 //!
 //! It needs only an exclusive create, `fsync` and `rename`. Network shares, FUSE mounts and sandboxes can refuse
-//! `chmod`, `chown`, hard links, `RENAME_NOREPLACE` and the flush of a directory.
+//! `chmod`, `chown`, hard links and `RENAME_NOREPLACE`.
 
 use std::{
     fs,
@@ -36,13 +36,19 @@ impl FileAccess {
 /// as far as the process may set them. A symbolic link keeps pointing to it. Only a regular file is replaced.
 pub fn write_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
     let path = &follow_links(path)?;
-    write_temporary_file(path, contents, access)?.persist(path)?;
+    write_temporary_file(path, contents, access, |file| copy_file_access(path, file))?.persist(path)?;
     flush_directory(get_directory(path))
 }
 
-/// Like [`write_atomically`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists.
-pub(crate) fn create_atomically(path: &Path, contents: &[u8], access: FileAccess) -> io::Result<()> {
-    match write_temporary_file(path, contents, access)?.persist_noclobber(path) {
+/// Like [`write_atomically`], but fails with [`io::ErrorKind::AlreadyExists`] if `path` exists. `set_access` gets the
+/// new file before it has its name.
+pub fn create_atomically(
+    path: &Path,
+    contents: &[u8],
+    access: FileAccess,
+    set_access: impl FnOnce(&fs::File) -> io::Result<()>,
+) -> io::Result<()> {
+    match write_temporary_file(path, contents, access, set_access)?.persist_noclobber(path) {
         // Without `RENAME_NOREPLACE` and hard links, an empty file reserves the name.
         Err(refusal) if is_refused_operation(&refusal.error) => {
             fs::File::create_new(path)?;
@@ -63,6 +69,7 @@ fn write_temporary_file(
     path: &Path,
     contents: &[u8],
     access: FileAccess,
+    set_access: impl FnOnce(&fs::File) -> io::Result<()>,
 ) -> io::Result<tempfile::NamedTempFile> {
     let mut builder = tempfile::Builder::new();
     // If `chmod` is refused, the new file is no more readable than the one that it replaces.
@@ -72,7 +79,7 @@ fn write_temporary_file(
         |metadata| metadata.permissions(),
     ));
     let mut file = builder.tempfile_in(get_directory(path))?;
-    copy_file_access(path, file.as_file())?;
+    set_access(file.as_file())?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     Ok(file)
@@ -87,7 +94,8 @@ pub fn copy_file_access(path: &Path, file: &fs::File) -> io::Result<()> {
     };
     #[cfg(unix)]
     copy_ownership(&metadata, file);
-    ignore_refusal(file.set_permissions(metadata.permissions()))
+    let result = file.set_permissions(metadata.permissions());
+    result.or_else(|error| if is_refused_operation(&error) { Ok(()) } else { Err(error) })
 }
 
 /// Only a member may set the group, and only root the owner. Any other process keeps its own.
@@ -102,13 +110,21 @@ fn get_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn ignore_refusal(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if is_refused_operation(&error) { Ok(()) } else { Err(error) })
-}
-
-/// Makes the entries of `directory` durable, if the process can read it and its file system can flush a directory.
+/// Makes the entries of `directory` durable. If the system refuses that, Linux flushes the directory's whole file system.
+/// Windows has no such operation, and its file systems journal their directories.
 pub fn flush_directory(directory: &Path) -> io::Result<()> {
-    ignore_refusal(fs::File::open(directory).and_then(|directory| directory.sync_all()))
+    if cfg!(windows) {
+        return Ok(());
+    }
+    match fs::File::open(directory).and_then(|directory| directory.sync_all()) {
+        #[cfg(target_os = "linux")]
+        Err(refusal) if is_refused_operation(&refusal) => {
+            // A directory can be writable without being readable.
+            let file = fs::File::open(directory).or_else(|_| tempfile::tempfile_in(directory));
+            file.and_then(|file| Ok(rustix::fs::syncfs(file)?)).map_err(|_| refusal)
+        }
+        result => result,
+    }
 }
 
 /// Returns the file that `path` names through any symbolic links, even if it does not exist yet.

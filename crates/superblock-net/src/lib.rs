@@ -13,7 +13,11 @@ pub mod websocket;
 
 #[cfg(not(target_family = "wasm"))]
 pub use atomic_file::{
-    FileAccess, copy_file_access, flush_directory, follow_links, is_refused_operation, write_atomically,
+    FileAccess, copy_file_access, create_atomically, flush_directory, follow_links, is_refused_operation,
+    write_atomically,
 };
 #[cfg(not(target_family = "wasm"))]
-pub use stored_file::{StoredFile, load_or_generate_key, read_bounded_file, read_text_file};
+pub use stored_file::{
+    MAXIMUM_TEXT_BYTES, StoredFile, decode_text_file, load_or_generate_key, read_bounded_file,
+    read_opened_file, read_text_file,
+};

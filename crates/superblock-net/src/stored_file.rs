@@ -9,18 +9,25 @@ use std::{
 use superblock_wire::{FileError, KeyPair, NetworkFile, TextFile};
 use zeroize::Zeroizing;
 
-use crate::{FileAccess, atomic_file::create_atomically, write_atomically};
+use crate::{FileAccess, create_atomically, write_atomically};
 
 /// The size limit of a [`TextFile`], which holds about 40,000 peers.
-const MAXIMUM_TEXT_BYTES: usize = 4 << 20;
+pub const MAXIMUM_TEXT_BYTES: usize = 4 << 20;
 
 /// Reads the file at `path`, which may be a pipe or a device, unless it exceeds `byte_limit`.
 pub fn read_bounded_file(path: &Path, byte_limit: usize) -> Result<Vec<u8>, FileError> {
+    read_opened_file(File::open(path), path, byte_limit)
+}
+
+/// Like [`read_bounded_file`], for `open_result`, the result of the caller's own open of `path`.
+pub fn read_opened_file(
+    open_result: io::Result<impl Read>,
+    path: &Path,
+    byte_limit: usize,
+) -> Result<Vec<u8>, FileError> {
     // A key file fits without a reallocation, which would leave a copy behind.
     let mut bytes = Vec::with_capacity(256);
-    let cause = match File::open(path)
-        .and_then(|file| file.take(byte_limit as u64 + 1).read_to_end(&mut bytes))
-    {
+    let cause = match open_result.and_then(|file| file.take(byte_limit as u64 + 1).read_to_end(&mut bytes)) {
         Ok(byte_count) if byte_count <= byte_limit => return Ok(bytes),
         Ok(_) => {
             io::Error::new(io::ErrorKind::FileTooLarge, format!("it exceeds the limit of {byte_limit} bytes"))
@@ -32,7 +39,12 @@ pub fn read_bounded_file(path: &Path, byte_limit: usize) -> Result<Vec<u8>, File
 
 /// Reads the UTF-8 file at `path`, of at most 4 MiB.
 pub fn read_text_file(path: &Path) -> Result<TextFile, FileError> {
-    match io::read_to_string(&Zeroizing::new(read_bounded_file(path, MAXIMUM_TEXT_BYTES)?)[..]) {
+    decode_text_file(path, &Zeroizing::new(read_bounded_file(path, MAXIMUM_TEXT_BYTES)?))
+}
+
+/// Decodes `bytes`, the UTF-8 contents of the file at `path`.
+pub fn decode_text_file(path: &Path, bytes: &[u8]) -> Result<TextFile, FileError> {
+    match io::read_to_string(bytes) {
         Ok(text) => Ok(TextFile::new(path, text)),
         Err(cause) => Err(FileError::Read { path: path.to_owned(), cause }),
     }
@@ -65,7 +77,7 @@ impl StoredFile for KeyPair {
 
     /// Only the owner can read the file. An existing one is never replaced.
     fn save(&self, path: &Path) -> Result<(), FileError> {
-        create_atomically(path, self.to_key_file().as_slice(), FileAccess::Private)
+        create_atomically(path, self.to_key_file().as_slice(), FileAccess::Private, |_| Ok(()))
             .map_err(|cause| FileError::Write { path: path.to_owned(), cause })
     }
 }

@@ -43,7 +43,9 @@ pub use events::{NodeEvent, TipState};
 pub use handle::{NodeHandle, NodeInbox, PeerInfo, Reorg};
 pub use metrics::NodeMetrics;
 pub use node::{Node, NodeError};
-pub use peer_list::{AdoptListError, PEER_LIST_FILE_NAMES, PeerListStore};
+pub use peer_list::{
+    AdoptListError, PEER_LIST_FILE_NAMES, PeerListStore, format_list_copies, rank_list_copy,
+};
 pub use pool::SubmitError;
 pub use readiness::{Problem, ProblemSet, READINESS_LEASE, RESTORE_MARKER_NAME};
 pub use snapshot::Snapshot;

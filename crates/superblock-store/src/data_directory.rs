@@ -51,10 +51,17 @@ impl DirectoryLock {
         flush: impl FnMut(&Path) -> io::Result<()>,
     ) -> Result<Self, StoreError> {
         fs::create_dir_all(path).map_err(add_context("create directory", path))?;
-        flush_ancestors(path, flush)?;
         let directory = File::open(path).map_err(add_context("open", path))?;
+        match flush_ancestors(path, flush) {
+            Err(StoreError::Io { cause, .. }) if cause.kind() == io::ErrorKind::PermissionDenied => {
+                flush_file_system(&directory, cause).map_err(add_context("flush the ancestors of", path))?;
+            }
+            result => result?,
+        }
         let lock_path = path.join(LOCK_FILE_NAME);
-        let lock_file = open_entry(&directory, LOCK_FILE_NAME, OFlags::WRONLY | OFlags::CREATE, 0o666)
+        // The open of a FIFO would wait for a reader.
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::NONBLOCK;
+        let lock_file = open_entry(&directory, LOCK_FILE_NAME, flags, 0o666)
             .map_err(add_context("create", &lock_path))?;
         match lock_file.try_lock() {
             Ok(()) => {
@@ -178,28 +185,36 @@ fn is_same_file(file: &File, path: &Path) -> io::Result<bool> {
     }
 }
 
-/// Makes the entries of `directory` durable. Network and FUSE file systems that cannot do that make each change
-/// synchronously, or never.
+/// Makes the entries of `directory` durable. If the system refuses that, it flushes the directory's whole file system.
 pub fn flush_directory(directory: &File) -> io::Result<()> {
     use io::ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
     match directory.sync_all() {
-        Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | Unsupported) => Ok(()),
+        Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | Unsupported) => {
+            flush_file_system(directory, error)
+        }
         result => result,
     }
 }
 
+/// Flushes the file system of `file` in place of a flush that ended in `refusal`, which it returns if the system cannot.
+fn flush_file_system(file: &File, refusal: io::Error) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    if rustix::fs::syncfs(file).is_ok() {
+        return Ok(());
+    }
+    let _ = file;
+    Err(refusal)
+}
+
 /// Calls `flush` for each directory above `path` on its file system. Anyone may have created them,
-/// so which of their entries are durable is unknown. One that is not readable cannot be flushed.
+/// so which of their entries are durable is unknown.
 fn flush_ancestors(path: &Path, mut flush: impl FnMut(&Path) -> io::Result<()>) -> Result<(), StoreError> {
     let path = fs::canonicalize(path).map_err(add_context("resolve", path))?;
     let read_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
-    for ancestor in path.ancestors().skip(1).take_while(|other| read_device(other) == read_device(&path)) {
-        match flush(ancestor) {
-            Err(cause) if cause.kind() == io::ErrorKind::PermissionDenied => {}
-            result => result.map_err(add_context("flush", ancestor))?,
-        }
-    }
-    Ok(())
+    let ancestors = path.ancestors().skip(1);
+    ancestors
+        .take_while(|ancestor| read_device(ancestor) == read_device(&path))
+        .try_for_each(|ancestor| flush(ancestor).map_err(add_context("flush", ancestor)))
 }
 
 #[cfg(test)]

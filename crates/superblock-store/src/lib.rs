@@ -70,5 +70,6 @@ pub use scrub::{ScrubCursor, ScrubStep};
 pub use share::share_history;
 pub use space::SpaceReservation;
 pub use store::Store;
+pub use system_directory::{check_regular_file, open_regular_file};
 pub use verify::{Verification, run_on_all_cores};
 pub use view::StoreView;

@@ -13,6 +13,7 @@ use crate::{
     log::replay_log,
     segment::Segment,
     system_directory::SystemDirectory,
+    verify::read_intact_log,
     view::StoreView,
 };
 
@@ -23,9 +24,26 @@ impl StoreView {
     /// Reads the chain in `directory` without locking or changing it. A node may be running there;
     /// the view may then include a commit whose flush is still in progress.
     pub fn open(directory: impl AsRef<Path>) -> Result<Arc<Self>, StoreError> {
-        let directory = SystemDirectory::open_unlocked(directory.as_ref());
+        Self::load_view(directory.as_ref(), Self::read_log)
+    }
+
+    /// Like [`Self::open`], but fails unless the bytes from which it reads the chain pass [`Self::verify_log`].
+    pub fn open_intact(directory: &Path) -> Result<Arc<Self>, StoreError> {
+        Self::load_view(directory, |directory| match read_intact_log(directory)? {
+            Ok(bytes) => replay_log(directory, &bytes),
+            // A log that is missing or has no readable chain has a more specific error.
+            Err(cause) => Self::read_log(directory)
+                .and(Err(StoreError::CorruptLog { path: directory.path().join(LOG_FILE_NAME), cause })),
+        })
+    }
+
+    fn load_view(
+        path: &Path,
+        read_log: impl Fn(&dyn Directory) -> Result<Self, StoreError>,
+    ) -> Result<Arc<Self>, StoreError> {
+        let directory = SystemDirectory::open_unlocked(path);
         let load_view =
-            || Self::read_log(&directory)?.map_files(&directory, &directory.list_files()?, HashMap::new());
+            || read_log(&directory)?.map_files(&directory, &directory.list_files()?, HashMap::new());
         let mut view = load_view()?;
         for _ in 1..MAXIMUM_LOAD_ATTEMPT_COUNT {
             if view.segments.iter().any(Segment::is_missing) {

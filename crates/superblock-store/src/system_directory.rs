@@ -2,8 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
-    os::unix::fs::FileExt,
+    io::{self, Read, Write},
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
@@ -22,6 +22,19 @@ use crate::{
 const APPEND_FLAGS: OFlags = OFlags::RDWR.union(OFlags::APPEND);
 const CREATE_FLAGS: OFlags = APPEND_FLAGS.union(OFlags::CREATE).union(OFlags::EXCL);
 const FILE_MODE: u16 = 0o666;
+
+/// Opens the file at `path` for reading. It does not wait for the writer of a FIFO, and fails for all but a regular file.
+pub fn open_regular_file(path: &Path) -> io::Result<File> {
+    check_regular_file(File::options().read(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).open(path)?)
+}
+
+/// Returns `file`, unless it is a directory, a FIFO or a device.
+pub fn check_regular_file(file: File) -> io::Result<File> {
+    match file.metadata()?.is_file() {
+        true => Ok(file),
+        false => Err(io::Error::new(io::ErrorKind::InvalidInput, "it is not a regular file")),
+    }
+}
 
 /// A directory of the operating system.
 pub(crate) struct SystemDirectory {
@@ -45,7 +58,7 @@ impl SystemDirectory {
     pub(crate) fn link_file(&self, source: &Path, name: &str) -> Result<(), StoreError> {
         let source_path = source.join(name);
         let copy_file = |_| {
-            let mut source_file = File::open(&source_path)?;
+            let mut source_file = open_regular_file(&source_path)?;
             let mut file = self.directory.recreate_file(name, FILE_MODE)?;
             io::copy(&mut source_file, &mut file)?;
             file.sync_all()
@@ -71,7 +84,9 @@ impl Directory for SystemDirectory {
 
     fn read_file(&self, name: &str) -> Result<Option<Vec<u8>>, StoreError> {
         let path = self.path().join(name);
-        ignore_not_found(fs::read(&path)).map_err(add_context("read", &path))
+        let mut bytes = Vec::new();
+        let result = open_regular_file(&path).and_then(|mut file| file.read_to_end(&mut bytes));
+        ignore_not_found(result.map(|_| bytes)).map_err(add_context("read", &path))
     }
 
     fn read_stamp(&self, name: &str) -> Result<Option<FileStamp>, StoreError> {
@@ -90,7 +105,7 @@ impl Directory for SystemDirectory {
 
     fn map_file(&self, name: &str) -> Result<Option<Arc<dyn MappedFile>>, StoreError> {
         let path = self.path().join(name);
-        let result = File::open(&path).and_then(|file| Ok(Arc::new(Mapping::new(&file)?) as _));
+        let result = open_regular_file(&path).and_then(|file| Ok(Arc::new(Mapping::new(&file)?) as _));
         ignore_not_found(result).map_err(add_context("map", &path))
     }
 

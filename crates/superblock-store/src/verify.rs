@@ -42,6 +42,27 @@ pub fn run_on_all_cores<T: Send>(job: impl FnOnce() -> T + Send) -> T {
     job()
 }
 
+/// Returns the bytes of the log in `directory`, or the cause of the defect that [`StoreView::verify_log`] reports.
+pub(crate) fn read_intact_log(directory: &dyn Directory) -> Result<Result<Vec<u8>, String>, StoreError> {
+    for _ in 0..LOG_READ_COUNT {
+        let bytes = directory.read_file(LOG_FILE_NAME)?.unwrap_or_default();
+        if decode_frames(&bytes).is_ok_and(|frames| frames.is_complete()) {
+            return Ok(match directory.read_file(LOG_LENGTH_FILE_NAME)? {
+                Some(text) if text.trim_ascii() != bytes.len().to_string().as_bytes() => Err(format!(
+                    "it has {} bytes, but {LOG_LENGTH_FILE_NAME} records \"{:.20}\": one of them is truncated or replaced",
+                    bytes.len(),
+                    text.trim_ascii().escape_ascii().to_string()
+                )),
+                _ => Ok(bytes),
+            });
+        }
+        thread::sleep(LOG_READ_INTERVAL);
+    }
+    let cause = "a frame is incomplete: the file is truncated or damaged, or its node stopped during a write \
+        and has not started since";
+    Ok(Err(cause.to_owned()))
+}
+
 impl StoreView {
     /// Checks every checksum, consensus rule, history node, payload and index entry, on all cores.
     /// Calls `report_progress` with the block count of each finished task.
@@ -71,28 +92,8 @@ impl StoreView {
     /// no other bytes, and the length that a backup of release 0.4.0 has recorded.
     /// A store opens such a log, but a truncated one silently gives an earlier tip.
     pub fn verify_log(&self, directory: &Path) -> Result<Option<Defect>, StoreError> {
-        let directory = SystemDirectory::open_unlocked(directory);
-        for _ in 0..LOG_READ_COUNT {
-            let bytes = directory.read_file(LOG_FILE_NAME)?.unwrap_or_default();
-            if let Ok(frames) = decode_frames(&bytes)
-                && frames.is_complete()
-            {
-                let recorded = directory.read_file(LOG_LENGTH_FILE_NAME)?;
-                let mismatch =
-                    recorded.filter(|text| text.trim_ascii() != bytes.len().to_string().as_bytes());
-                return Ok(mismatch.map(|text| {
-                    self.create_log_defect(format!(
-                        "it has {} bytes, but {LOG_LENGTH_FILE_NAME} records \"{:.20}\": one of them is truncated or replaced",
-                        bytes.len(),
-                        text.trim_ascii().escape_ascii().to_string()
-                    ))
-                }));
-            }
-            thread::sleep(LOG_READ_INTERVAL);
-        }
-        let cause = "a frame is incomplete: the file is truncated or damaged, or its node stopped during a write \
-            and has not started since";
-        Ok(Some(self.create_log_defect(cause.to_owned())))
+        let result = read_intact_log(&SystemDirectory::open_unlocked(directory))?;
+        Ok(result.err().map(|cause| self.create_log_defect(cause)))
     }
 
     fn create_log_defect(&self, cause: String) -> Defect {

@@ -12,6 +12,7 @@ use superblock_wire::{FileError, NetworkFile, PeerAddress, SigningKey, count_pee
 use crate::{
     members::{Member, RoleArguments, list_members, split_members},
     output::{ExitStatus, Output},
+    owned_directory::OwnedDirectory,
     peer_addresses::{complete_members, has_same_endpoint, read_list, report_members},
     publisher_history::PublisherHistory,
 };
@@ -96,7 +97,8 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     );
     network.roles.check(&network.peers)?;
     if let Some(directory) = &arguments.data_directory {
-        let view = StoreView::open_for_network(directory, &network.consensus)?;
+        let view = OwnedDirectory::open(directory)?
+            .run_as_owner(|path| Ok(StoreView::open_for_network(path, &network.consensus)?))?;
         network.raise_minimum_work(&*view, view.tip_height().saturating_sub(arguments.depth))?;
     }
     let text = history.format_comments() + &network.to_toml();
@@ -106,7 +108,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         (&arguments.output, &network);
     output.print_result(
         &json!({
-            "path": path,
+            "path": path.to_string_lossy(),
             "peer_count": count_peers(peers),
             "address_count": peers.len(),
             "monitor_count": count_peers(&roles.monitors),

@@ -185,6 +185,7 @@ async fn run_node(
         adopt_peer_list(&settings, handle, false)
     })
     .await?;
+    identity.finish_start();
     let handle = node.handle().clone();
     offset_path.map(|path| tokio::spawn(follow_clock_offset(path, handle.clone())));
     announcements.send(describe_node(&node)).ok();

@@ -4,6 +4,7 @@ mod installation;
 mod selection;
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     time::Instant,
@@ -13,31 +14,34 @@ use anyhow::{Context, bail, ensure};
 use rayon::prelude::*;
 use serde_json::json;
 use superblock_chain::ChainView;
-use superblock_net::StoredFile;
+use superblock_net::{FileAccess, MAXIMUM_TEXT_BYTES, create_atomically, read_opened_file};
+use superblock_node::{RESTORE_MARKER_NAME, format_list_copies};
 use superblock_store::{
-    DirectoryLock, LOG_FILE_NAME, LOG_LENGTH_FILE_NAME, SegmentReader, StoreError, StoreView,
+    DirectoryLock, LOCK_FILE_NAME, LOG_FILE_NAME, LOG_LENGTH_FILE_NAME, SegmentReader, StoreError, StoreView,
     run_on_all_cores,
 };
-use superblock_wire::{KeyPair, PublicKey};
+use superblock_wire::PublicKey;
 
 use self::{
-    installation::{Staging, give_to_owner},
-    selection::{check_network, select_node_files},
+    installation::Staging,
+    selection::{SavedList, check_network, find_newest_list, select_list, select_node_files},
 };
 use super::{
-    node::identity::{DEFAULT_KEY_FILE_NAME, KEY_PATH_FILE_NAME, read_key_path},
+    node::identity::{DEFAULT_KEY_FILE_NAME, KEY_PATH_FILE_NAME, KeyFile, read_key_path},
     verify_store::{node_files::NodeFiles, verify_directory},
 };
 use crate::{
-    backup_format::{Manifest, list_node_files},
-    file_copies::{copy_file, digest_file, has_entry},
+    backup_format::{Manifest, PRIVATE_MODE, list_node_files, open_sources},
+    file_copies::{SourceFile, describe_failure, digest_file, has_entry, read_regular_file, write_copy},
     output::{ExitStatus, Output},
+    owned_directory::OwnedDirectory,
 };
 
 /// Replace the chain and the key of a stopped node with those of a backup.
 ///
 /// It changes nothing until the whole backup is verified and copied, and can be repeated after an interruption. The
 /// replaced files remain in an old.N subdirectory. The queued transactions and a newer signed list stay in use.
+/// Root uses each directory with the permissions of its owner.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  superblock restore --backup-directory backup --data-directory /var/lib/superblock"
@@ -54,78 +58,120 @@ pub struct Arguments {
     key_file: Option<PathBuf>,
 }
 
-/// A backup that is valid if its files match `manifest`.
-struct Backup<'a> {
-    directory: &'a Path,
+/// A backup that is valid if its files match `manifest`. They are open, because the data directory's owner cannot open them.
+struct Backup {
     manifest: Option<Manifest>,
     view: Arc<StoreView>,
     key: Option<PublicKey>,
+    list: Option<SavedList>,
     /// Whether the backup records the length of its log.
     is_end_verified: bool,
+    segment_names: Vec<String>,
     /// The relative paths beside the chain's.
     node_file_names: Vec<String>,
+    /// The log, the segments and the node's files.
+    files: BTreeMap<String, SourceFile>,
 }
 
-impl<'a> Backup<'a> {
+impl Backup {
     /// Verifies every file but the segments that a manifest lists, whose digests are computed while they are copied.
-    fn open(directory: &'a Path) -> anyhow::Result<Self> {
+    fn open(directory: &Path) -> anyhow::Result<Self> {
         let Some(manifest) = Manifest::read(directory)? else {
             return Self::open_without_manifest(directory);
         };
         let is_segment = |name: &&String| name.ends_with(".segment") && !name.contains('/');
         let mut node_file_names =
             Vec::from_iter(manifest.files.keys().filter(|name| !is_segment(name)).cloned());
-        for name in &node_file_names {
-            manifest.check_file(name, digest_file(&directory.join(name))?)?;
+        for (name, file) in open_sources(directory, node_file_names.clone())? {
+            manifest.check_file(&name, file.compute_digest()?)?;
         }
         node_file_names.retain(|name| name != LOG_FILE_NAME);
-        let view = StoreView::open(directory)?;
-        for name in view.create_segment_readers().iter().map(SegmentReader::format_file_name) {
-            ensure!(manifest.files.contains_key(&name), "the manifest does not list {name}");
-        }
         let key = NodeFiles::verify_directory(directory, None, &manifest.genesis_hash).verified_key;
-        Ok(Self { directory, manifest: Some(manifest), view, key, is_end_verified: true, node_file_names })
+        let backup = Self::open_files(directory, StoreView::open(directory)?, node_file_names)?;
+        for name in backup.files.keys() {
+            ensure!(manifest.files.contains_key(name), "the manifest does not list {name}");
+        }
+        Ok(Self { manifest: Some(manifest), key, is_end_verified: true, ..backup })
     }
 
-    fn open_without_manifest(directory: &'a Path) -> anyhow::Result<Self> {
+    fn open_without_manifest(directory: &Path) -> anyhow::Result<Self> {
         // The commands of release 0.4.0 always copy the key, also from outside the data directory.
         let key_path =
             has_entry(&directory.join(LOG_LENGTH_FILE_NAME))?.then(|| directory.join(DEFAULT_KEY_FILE_NAME));
         let view = StoreView::open(directory)?;
-        let findings = verify_directory(directory, &view, key_path.as_deref())?;
+        let findings =
+            verify_directory(directory, &view, key_path.as_deref().map(|path| (path, KeyFile::load(path))))?;
         ensure!(findings.is_valid(), "{}", findings.format_defects().trim_end());
         let (key, mut node_file_names) = (findings.node_files.verified_key, list_node_files(directory)?);
         node_file_names.extend(key.map(|_| DEFAULT_KEY_FILE_NAME.to_owned()));
-        Ok(Self {
-            directory,
-            manifest: None,
-            view,
-            key,
-            is_end_verified: findings.is_end_verified,
-            node_file_names,
-        })
+        let backup = Self::open_files(directory, view, node_file_names)?;
+        Ok(Self { key, is_end_verified: findings.is_end_verified, ..backup })
     }
 
-    /// Copies the file `source_name` to `staging` as `name`, and returns true, unless the data directory has it already.
-    fn stage_file(&self, source_name: &str, name: &str, staging: &Staging) -> anyhow::Result<bool> {
-        let source_path = self.directory.join(source_name);
-        let check_digest = |digest| {
-            self.manifest.as_ref().map_or(Ok(()), |manifest| manifest.check_file(source_name, digest))
-        };
-        if let Ok(current_digest) = digest_file(&staging.data_directory.join(name))
-            && current_digest == digest_file(&source_path)?
+    /// Returns a backup of which nothing is verified.
+    fn open_files(
+        directory: &Path,
+        view: Arc<StoreView>,
+        node_file_names: Vec<String>,
+    ) -> anyhow::Result<Self> {
+        let segment_names =
+            Vec::from_iter(view.create_segment_readers().iter().map(SegmentReader::format_file_name));
+        let names = [&segment_names[..], &node_file_names, &[LOG_FILE_NAME.to_owned()]].concat();
+        let files = open_sources(directory, names)?;
+        let list = find_newest_list(directory, view.consensus(), |name| files.contains_key(name))?;
+        let (manifest, key, is_end_verified) = (None, None, false);
+        Ok(Self { manifest, view, key, list, is_end_verified, segment_names, node_file_names, files })
+    }
+
+    /// Copies the file `name` to `staging_path`, and returns true, unless `data_directory` has it already.
+    fn stage_file(&self, name: &str, data_directory: &Path, staging_path: &Path) -> anyhow::Result<bool> {
+        let file = &self.files[name];
+        let check_digest =
+            |digest| self.manifest.as_ref().map_or(Ok(()), |manifest| manifest.check_file(name, digest));
+        if let Ok(current_digest) = digest_file(&data_directory.join(name))
+            && current_digest == file.compute_digest()?
         {
             return check_digest(current_digest).map(|()| false);
         }
-        check_digest(copy_file(&source_path, &staging.path, name)?).map(|()| true)
+        check_digest(file.copy_to(staging_path, name)?).map(|()| true)
+    }
+
+    /// Writes the files that `data_directory` needs to `staging_path`, and returns their names, the log's last.
+    fn stage_files(&self, data_directory: &Path, staging_path: &Path) -> anyhow::Result<Vec<String>> {
+        let mut staged_names = Vec::new();
+        let marker_path = data_directory.join(RESTORE_MARKER_NAME);
+        if !has_entry(&marker_path)? {
+            write_copy(&[][..], &marker_path, staging_path, RESTORE_MARKER_NAME, PRIVATE_MODE)?;
+            staged_names.push(RESTORE_MARKER_NAME.to_owned());
+        }
+        if let Some(SavedList { list, mode }) = select_list(self, data_directory)? {
+            for (name, bytes) in format_list_copies(&list) {
+                let path = data_directory.join(name);
+                if !read_regular_file(&path, bytes.len()).is_ok_and(|current| current == bytes) {
+                    write_copy(&bytes[..], &path, staging_path, name, mode)?;
+                    staged_names.push(name.to_owned());
+                }
+            }
+        }
+        let node_file_names = select_node_files(self, data_directory)?;
+        let names = [&self.segment_names[..], &node_file_names, &[LOG_FILE_NAME.to_owned()]].concat();
+        let stage_file = |name: String| {
+            let result = self.stage_file(&name, data_directory, staging_path);
+            result.map(|is_staged| is_staged.then_some(name)).transpose()
+        };
+        let result: anyhow::Result<Vec<_>> =
+            run_on_all_cores(|| names.into_par_iter().with_max_len(1).filter_map(stage_file).collect());
+        staged_names.extend(result?);
+        Ok(staged_names)
     }
 }
 
 /// Returns the key to write to `path`, the value of --key-file, or `None` if that file has it.
-fn load_missing_key(path: &Path, backup: &Backup) -> anyhow::Result<Option<KeyPair>> {
-    let key = backup.key.context("--key-file is given, but the backup does not hold the node's key")?;
+fn load_missing_key(path: &Path, backup: &Backup) -> anyhow::Result<Option<Vec<u8>>> {
+    let (key, file) = (backup.key.zip(backup.files.get(DEFAULT_KEY_FILE_NAME)))
+        .context("--key-file is given, but the backup does not hold the node's key")?;
     if !has_entry(path)? {
-        return Ok(Some(KeyPair::load(&backup.directory.join(DEFAULT_KEY_FILE_NAME))?));
+        return Ok(Some(read_opened_file(Ok(file.start_reading()?), &file.path, MAXIMUM_TEXT_BYTES)?));
     }
     ensure!(
         has_key(path, key),
@@ -137,74 +183,76 @@ fn load_missing_key(path: &Path, backup: &Backup) -> anyhow::Result<Option<KeyPa
 }
 
 fn has_key(path: &Path, key: PublicKey) -> bool {
-    KeyPair::load(path).is_ok_and(|key_pair| key_pair.public_key() == key)
+    KeyFile::load(path).is_ok_and(|file| file.key == key)
 }
 
-/// Says where the restored node finds its key.
-fn describe_key(arguments: &Arguments, key: Option<PublicKey>) -> String {
+/// Says where the restored node finds its key. `directory` leads to --data-directory.
+fn describe_key(arguments: &Arguments, directory: &Path, key: Option<PublicKey>) -> String {
     let Some(key) = key else { return "The backup does not hold a node's key.".to_owned() };
     let default_path = arguments.data_directory.join(DEFAULT_KEY_FILE_NAME);
-    let recorded_path = read_key_path(&arguments.data_directory.join(KEY_PATH_FILE_NAME));
-    let path =
-        arguments.key_file.clone().or(recorded_path.ok().map(|path| arguments.data_directory.join(path)));
-    match path {
-        Some(path) if !has_key(&path, key) => format!(
-            "The key {key} is in {}, but not in {1}, which the node used. For that key_file, repeat this with --key-file {1}",
-            default_path.display(),
-            path.display()
-        ),
-        _ => format!("The node's key {key} is in {}.", path.unwrap_or(default_path).display()),
-    }
+    let path = match (&arguments.key_file, read_key_path(&directory.join(KEY_PATH_FILE_NAME))) {
+        (Some(path), _) => path.clone(),
+        (None, Ok(path)) if !has_key(&directory.join(&path), key) => {
+            return format!(
+                "The key {key} is in {}, but not in {path}, which the node used. For that key_file, repeat this with --key-file {path}",
+                default_path.display()
+            );
+        }
+        (None, Ok(path)) => arguments.data_directory.join(path),
+        (None, Err(_)) => default_path,
+    };
+    format!("The node's key {key} is in {}.", path.display())
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (start, Arguments { backup_directory, data_directory, key_file }) = (Instant::now(), &arguments);
     let describe_backup = || format!("cannot restore {}", backup_directory.display());
-    let backup = Backup::open(backup_directory).with_context(describe_backup)?;
+    let backup =
+        OwnedDirectory::open(backup_directory)?.run_as_owner(Backup::open).with_context(describe_backup)?;
     ensure!(
         data_directory.canonicalize().ok() != Some(backup_directory.canonicalize()?),
         "--backup-directory and --data-directory are both {}",
         data_directory.display()
     );
-    let missing_key = key_file.as_deref().map(|path| load_missing_key(path, &backup)).transpose()?.flatten();
-    let lock = match DirectoryLock::acquire(data_directory) {
+    let directory = OwnedDirectory::open_for_writing(data_directory)?;
+    let missing_key = match key_file {
+        Some(path) => directory.run_for_path(path, || load_missing_key(path, &backup))?,
+        None => None,
+    };
+    // Root may have copied a history into the directory.
+    directory.give_empty_file(LOCK_FILE_NAME);
+    let lock = directory.run_as_owner(|path| match DirectoryLock::acquire(path) {
         Err(error @ StoreError::InUse { .. }) => bail!("{error}: stop the node before a restore"),
-        result => result?,
-    };
-    let staging = Staging::create(data_directory)?;
-    check_network(data_directory, backup.view.consensus())?;
-
-    let segment_names =
-        Vec::from_iter(backup.view.create_segment_readers().iter().map(SegmentReader::format_file_name));
-    let genesis_hash = backup.view.consensus().genesis().hash;
-    let mut copies = Vec::from_iter(segment_names.iter().map(|name| (name.clone(), name.clone())));
-    copies.extend(select_node_files(&backup, data_directory, &genesis_hash)?);
-    copies.push((LOG_FILE_NAME.to_owned(), LOG_FILE_NAME.to_owned()));
-    let stage_copy = |(source_name, name): (String, String)| {
-        backup
-            .stage_file(&source_name, &name, &staging)
-            .map(|is_staged| is_staged.then_some(name))
-            .transpose()
-    };
-    let result: anyhow::Result<Vec<_>> =
-        run_on_all_cores(|| copies.into_par_iter().with_max_len(1).filter_map(stage_copy).collect());
-    let staged_names = result.with_context(describe_backup)?;
-    if let Some((path, key_pair)) = key_file.as_ref().zip(missing_key) {
-        key_pair.save(path)?;
-        give_to_owner(path, data_directory)?;
+        result => Ok(result?),
+    })?;
+    let staging = Staging::create(&directory)?;
+    let staged_names = directory.run_as_owner(|path| {
+        check_network(path, backup.view.consensus())?;
+        backup.stage_files(path, &staging.path).with_context(describe_backup)
+    })?;
+    if let Some((path, bytes)) = key_file.as_ref().zip(missing_key) {
+        directory.run_for_path(path, || {
+            create_atomically(path, &bytes, FileAccess::Private, |file| directory.give_file(file))
+                .with_context(describe_failure("write", path))
+        })?;
     }
-    let old_directory = staging.install_files(&staged_names, &segment_names, &lock)?;
+    let (old_name, has_old_key, key_text) = directory.run_as_owner(|path| {
+        let old_name = staging.install_files(path, &staged_names, &backup.segment_names, &lock)?;
+        let has_old_key = old_name.iter().any(|name| path.join(name).join(DEFAULT_KEY_FILE_NAME).exists());
+        Ok((old_name, has_old_key, describe_key(&arguments, path, backup.key)))
+    })?;
+    let old_directory = old_name.map(|name| data_directory.join(name));
 
     let tip = backup.view.get_tip();
     let mut text =
         format!("Restored {}. Tip: {}, height {}\n", data_directory.display(), tip.hash, tip.height);
-    text += &describe_key(&arguments, backup.key);
+    text += &key_text;
     if !backup.is_end_verified {
         text +=
             "\nThe backup has no manifest, so restore cannot know whether the end of its chain is complete.";
     }
     if let Some(path) = &old_directory {
-        let advice = match path.join(DEFAULT_KEY_FILE_NAME).exists() {
+        let advice = match has_old_key {
             true => {
                 "It has the directory's previous key, which is another one: keep that file if wallets know it"
             }
@@ -213,12 +261,12 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         text += &format!("\nThe replaced files are in {}. {advice}.", path.display());
     }
     let report = json!({
-        "path": data_directory,
+        "path": data_directory.to_string_lossy(),
         "tip": tip,
-        "genesis_hash": genesis_hash,
+        "genesis_hash": backup.view.consensus().genesis().hash,
         "key": backup.key,
         "is_end_verified": backup.is_end_verified,
-        "old_directory": old_directory,
+        "old_directory": old_directory.as_deref().map(Path::to_string_lossy),
         "elapsed_ms": start.elapsed().as_secs_f64() * 1e3,
     });
     output.print_result(&report, text)?;

@@ -18,11 +18,13 @@ use superblock_store::{
 };
 use superblock_wire::NetworkFile;
 
-use self::node_files::{FileDefect, NodeFiles};
+use self::node_files::{FileDefect, GivenKey, NodeFiles};
+use super::node::identity::KeyFile;
 use crate::{
     backup_format::Manifest,
     file_copies::digest_file,
     output::{ExitStatus, Output},
+    owned_directory::OwnedDirectory,
 };
 
 /// Revalidate every checksum, block and index entry of a data directory or a backup, and its key and peer list.
@@ -66,7 +68,7 @@ impl Findings {
 }
 
 /// Returns the files that differ from the manifest, or `None` if `directory` has no manifest.
-fn verify_manifest(directory: &Path) -> Option<Vec<FileDefect>> {
+pub(super) fn verify_manifest(directory: &Path) -> Option<Vec<FileDefect>> {
     let create_defect =
         |name: &str, error| FileDefect { file_name: name.to_owned(), cause: format!("{error:#}") };
     Some(match Manifest::read(directory).transpose()? {
@@ -86,7 +88,7 @@ fn verify_manifest(directory: &Path) -> Option<Vec<FileDefect>> {
 pub(super) fn verify_directory(
     directory: &Path,
     view: &StoreView,
-    key_file: Option<&Path>,
+    key_file: Option<GivenKey>,
 ) -> anyhow::Result<Findings> {
     let style =
         ProgressStyle::with_template("verifying {wide_bar} {human_pos}/{human_len} blocks, {eta} left")?;
@@ -107,13 +109,16 @@ pub(super) fn verify_directory(
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let start = Instant::now();
-    let view = match &arguments.network {
-        Some(path) => {
-            StoreView::open_for_network(&arguments.data_directory, &NetworkFile::load(path)?.consensus)?
-        }
-        None => StoreView::open(&arguments.data_directory)?,
-    };
-    let findings = verify_directory(&arguments.data_directory, &view, arguments.key_file.as_deref())?;
+    let network = arguments.network.as_deref().map(NetworkFile::load).transpose()?;
+    let directory = OwnedDirectory::open(&arguments.data_directory)?;
+    let key_file = arguments.key_file.as_deref().map(|path| (path, KeyFile::load_argument(path, &directory)));
+    let (findings, view) = directory.run_as_owner(|path| {
+        let view = match &network {
+            Some(network) => StoreView::open_for_network(path, &network.consensus)?,
+            None => StoreView::open(path)?,
+        };
+        Ok((verify_directory(path, &view, key_file)?, view))
+    })?;
     let Findings {
         verification: Verification { defects, verified_block_count },
         node_files,

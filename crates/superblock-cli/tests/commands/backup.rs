@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashSet},
     fs,
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{PermissionsExt, symlink},
     path::{Path, PathBuf},
     process::Command,
     sync::Arc,
@@ -14,6 +14,7 @@ use rustix::process::Signal;
 use superblock_chain::{ChainView, MemoryChain, Transaction};
 use superblock_store::{Limits, Store, StoreView, share_history};
 use superblock_testkit::{branch::read_blocks, generator::get_unix_time};
+use superblock_wire::SignedPeerList;
 
 use crate::{
     list_network::ListNetwork,
@@ -201,6 +202,100 @@ fn a_backup_replaces_nothing_and_fails_on_a_damaged_segment() {
     assert_eq!(read_tree(&workspace.get_path("second")).len(), 0);
     workspace.run_command(RESTORE_COMMAND, 0);
     workspace.run_command(command, 0);
+}
+
+#[test]
+fn a_backup_fails_if_the_end_of_the_log_is_damaged_or_cut() {
+    let mut network = ListNetwork::start(1, "--mine --mining-interval 5ms");
+    wait_for_height(&network, 4010);
+    stop_node(&mut network);
+    let workspace = &network.workspace;
+    workspace.run_command(BACKUP_COMMAND, 0);
+    let mut bytes = workspace.read_file("data-0/chain.log");
+    let mut copy_offsets = (0..bytes.len()).rev().filter(|offset| bytes[*offset..].starts_with(b"SBLG"));
+    let last_frame_offset = copy_offsets.nth(1).unwrap();
+    // Only the manifest shows this cut.
+    workspace.write_file("backup/chain.log", &bytes[..last_frame_offset]);
+    workspace.assert_error("backup --data-directory backup --output-directory second", &["chain.log"]);
+    bytes[last_frame_offset..].fill(0);
+    workspace.write_file("data-0/chain.log", bytes);
+    workspace
+        .assert_error("backup --data-directory data-0 --output-directory second", &["chain.log", "damaged"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_restore_replaces_a_log_whose_reads_fail() {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 100 --output-directory data-0", 0);
+    let tip = workspace.run_json(BACKUP_COMMAND, 0)["tip"].take();
+    // The start of a process's memory is not mapped, so each read fails with EIO.
+    fs::remove_file(workspace.get_path("data-0/chain.log")).unwrap();
+    symlink("/proc/self/mem", workspace.get_path("data-0/chain.log")).unwrap();
+    workspace.run_command(RESTORE_COMMAND, 0);
+    assert_eq!(workspace.run_json("verify-store --data-directory data-0", 0)["tip"], tip);
+}
+
+#[test]
+fn a_backup_finds_a_key_whose_link_has_got_another_target() {
+    let network = ListNetwork::start(1, "");
+    let workspace = &network.workspace;
+    workspace.run_command("key generate version-1.key", 0);
+    symlink("version-1.key", workspace.get_path("link.key")).unwrap();
+    copy_directory(&workspace.get_path("history"), &workspace.get_path("data-1"));
+    let _node = network.spawn_node(1, "--key-file link.key");
+    fs::rename(workspace.get_path("version-1.key"), workspace.get_path("version-2.key")).unwrap();
+    fs::remove_file(workspace.get_path("link.key")).unwrap();
+    symlink("version-2.key", workspace.get_path("link.key")).unwrap();
+    workspace.run_command("backup --data-directory data-1 --output-directory backup", 0);
+    assert_eq!(workspace.read_file("backup/node.key"), workspace.read_file("version-2.key"));
+}
+
+/// Release 0.4.0 refuses a list file with any key that it does not know.
+#[test]
+fn a_node_and_a_restore_leave_a_copy_of_the_newest_list_without_its_roles() {
+    let mut network = ListNetwork::start(1, "");
+    let peers = [network.get_address(0)];
+    network.publish_list("--key-file publisher.key", &peers);
+    network.workspace.run_command(BACKUP_COMMAND, 0);
+    let entry = network.workspace.run_command("key generate entry.key", 0).stdout;
+    let flags = format!("--key-file publisher.key --entry {}@127.0.0.1:1", entry.trim());
+    let version = network.publish_list(&flags, &peers);
+    stop_node(&mut network);
+    let workspace = &network.workspace;
+    let check_copies = || {
+        let [whole, compatible] = ["peer-list.toml", "node.peer-list"]
+            .map(|name| SignedPeerList::parse(&workspace.read_file(&format!("data-0/{name}"))).unwrap());
+        assert_eq!([whole.version(), compatible.version()], [version; 2]);
+        assert!(!whole.lacks_roles() && compatible.lacks_roles());
+    };
+    check_copies();
+    // Release 0.5.0 saved the whole list twice.
+    workspace.write_file("data-0/node.peer-list", workspace.read_file("data-0/peer-list.toml"));
+    workspace.run_command(RESTORE_COMMAND, 0);
+    check_copies();
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn commands_write_to_a_path_that_is_not_utf_8() {
+    let network = ListNetwork::start(1, "");
+    network.workspace.run_command(BACKUP_COMMAND, 0);
+    let sign_command = format!(
+        "peer-list sign --network network.toml --key-file publisher.key --peer {} --output",
+        network.get_address(0)
+    );
+    let command_lines = [
+        "backup --data-directory data-0 --output-directory",
+        "restore --backup-directory backup --data-directory",
+        "network-file --network network.toml --output",
+        &sign_command,
+    ];
+    for (index, command_line) in (b'0'..).zip(command_lines) {
+        let name: std::ffi::OsString = std::os::unix::ffi::OsStringExt::from_vec(vec![0xe9, index]);
+        let output = network.workspace.build_command(command_line).arg(name).arg("--json").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
 }
 
 #[test]

@@ -91,6 +91,7 @@ fn an_interrupted_or_failed_restore_loses_nothing_and_can_be_repeated() {
             workspace.run_command(&format!("{command_line} target"), 0);
         }
         assert_eq!(verify_chain(workspace, "target"), new_tip);
+        assert!(workspace.get_path("target").join(superblock_node::RESTORE_MARKER_NAME).exists());
         assert_eq!(workspace.read_file("target/node.key"), workspace.read_file("new/node.key"));
         assert!(["target/old.1", "target/old.2"].iter().any(|name| verify_chain(workspace, name) == old_tip));
         let old_key = workspace.read_file("old/node.key");

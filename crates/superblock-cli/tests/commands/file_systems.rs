@@ -102,6 +102,22 @@ fn node_does_not_start_without_locks_or_mappings() {
     }
 }
 
+#[test]
+fn nothing_counts_as_saved_if_neither_the_directory_nor_its_file_system_can_be_flushed() {
+    let workspace = create_workspace();
+    for command_line in [
+        &format!("{NODE_COMMAND} --data-directory history"),
+        "backup --data-directory history --output-directory backup",
+        "key generate node.key",
+    ] {
+        let mut command = build_restricted_command(&workspace, command_line, "NO_DIRECTORY_FLUSH", 1);
+        refuse_system_calls(&mut command, &[libc::SYS_syncfs], EPERM);
+        let mut process = Process::spawn(command.stdout(std::process::Stdio::piped()));
+        assert_eq!(process.read_line(), "", "{command_line}");
+        assert_eq!(process.wait_for_exit().code(), Some(1), "{command_line}");
+    }
+}
+
 /// A node needs this to set its future blocks aside.
 #[test]
 fn history_is_shared_without_hard_links() {

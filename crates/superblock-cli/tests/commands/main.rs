@@ -38,6 +38,7 @@ mod restrictions;
 mod scenario;
 mod simulate;
 mod support;
+mod untrusted_directories;
 mod verify;
 mod verify_store;
 mod wallet;

@@ -296,6 +296,23 @@ fn identity_never_changes_unannounced() {
 }
 
 #[test]
+fn changed_key_is_announced_after_a_failed_start() {
+    let workspace = create_workspace();
+    drop(start_node(&workspace, "data"));
+    workspace.run_command("key generate other.key", 0);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let command = "node --network history/network.toml --data-directory data --key-file other.key --listen";
+    workspace.assert_error(&format!("{command} {}", listener.local_addr().unwrap()), &["cannot listen"]);
+    for expected_value in [1, 0] {
+        let (_process, node) = start_node(&workspace, "data --key-file other.key");
+        assert!(has_metric(
+            &node,
+            &format!("superblock_problem{{code=\"identity_changed\"}} {expected_value}")
+        ));
+    }
+}
+
+#[test]
 fn oversized_files_are_refused_without_being_read() {
     let workspace = create_workspace();
     workspace.create_file("large").set_len(1 << 30).unwrap();

@@ -22,6 +22,19 @@ use crate::replace_data_file;
 /// node still refuses retired keys. Builds before 0.4.0 read and write only the first.
 pub const PEER_LIST_FILE_NAMES: [&str; 2] = ["peer-list.toml", "node.peer-list"];
 
+/// Returns the contents of each of [`PEER_LIST_FILE_NAMES`] for `list`. The second lacks the roles, which release 0.4.0 cannot
+/// parse, so that a downgraded node still has the list and its rotations.
+pub fn format_list_copies(list: &SignedPeerList) -> [(&'static str, Vec<u8>); 2] {
+    // The signatures do not cover comments, which a node must not pass on.
+    let [first_name, second_name] = PEER_LIST_FILE_NAMES;
+    [(first_name, list.to_toml()), (second_name, list.remove_roles().to_toml())]
+}
+
+/// Returns a key that is greatest for the most recent and complete of a node's saved lists.
+pub fn rank_list_copy(list: &SignedPeerList) -> (usize, u64, bool) {
+    (list.list_publishers().len(), list.version(), !list.lacks_roles())
+}
+
 /// The node keeps the list that it has.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -235,11 +248,9 @@ impl PeerListStore {
     }
 }
 
-/// Writes each copy in `directory` that has other contents. The second comes first, so that it is never the older one.
+/// Writes each copy in `directory` that has other contents. The whole one comes first, so that a crash loses no roles.
 fn save_list(list: &SignedPeerList, directory: &DataDirectory) -> Result<(), AdoptListError> {
-    // The signatures do not cover comments, which a node must not pass on.
-    let bytes = list.to_toml();
-    for name in PEER_LIST_FILE_NAMES.into_iter().rev() {
+    for (name, bytes) in format_list_copies(list) {
         let path = directory.path().join(name);
         if !read_bounded_file(&path, MAXIMUM_PEER_LIST_BYTES).is_ok_and(|saved| saved == bytes) {
             replace_data_file(directory, name, &bytes, FileAccess::Public)
@@ -265,9 +276,7 @@ fn load_list(config: &StoreConfig) -> Option<Arc<ServedList>> {
             .ok()
     };
     let copies = PEER_LIST_FILE_NAMES.into_iter().filter_map(load_copy);
-    let served = copies.max_by_key(|served| {
-        (served.list.list_publishers().len(), served.list.version(), !served.list.lacks_roles())
-    })?;
+    let served = copies.max_by_key(|served| rank_list_copy(&served.list))?;
     if let Err(error) = save_list(&served.list, directory) {
         tracing::warn!(%error, "a copy of the peer list is outdated");
     }

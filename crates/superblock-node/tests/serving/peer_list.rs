@@ -177,7 +177,8 @@ async fn roles_spread_in_either_direction_and_complete_a_list_that_release_0_4_0
         let fetch_whole_list = async || send_list_request(&node, Request::PeerListWithRoles).await.1;
         wait_until(async || fetch_whole_list().await.as_ref() == Some(&whole_bytes)).await;
         assert_eq!(request_list(&node).await.1.as_ref(), Some(&partial_bytes));
-        assert_eq!(fs::read(directories[1].path().join("node.peer-list")).unwrap(), whole_bytes);
+        assert_eq!(fs::read(directories[1].path().join("peer-list.toml")).unwrap(), whole_bytes);
+        assert_eq!(fs::read(directories[1].path().join("node.peer-list")).unwrap(), partial_bytes);
         assert_refusal(&node, whole_bytes.clone(), AdoptListError::Stale { version: 5, current_version: 5 });
     }
 }

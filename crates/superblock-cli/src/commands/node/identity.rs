@@ -6,18 +6,23 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use superblock_net::{FileAccess, StoredFile, read_text_file};
+use superblock_net::{FileAccess, MAXIMUM_TEXT_BYTES, StoredFile, decode_text_file, read_bounded_file};
 use superblock_node::{NodeHandle, Problem, replace_data_file};
 use superblock_store::DataDirectory;
-use superblock_wire::{KeyPair, PublicKey};
+use superblock_wire::{KeyPair, PublicKey, TextFile};
 
-use crate::file_copies::has_entry;
+use crate::{
+    file_copies::{has_entry, read_regular_file},
+    owned_directory::OwnedDirectory,
+};
 
 pub const DEFAULT_KEY_FILE_NAME: &str = "node.key";
 /// Holds the public key that last used a data directory.
 pub const IDENTITY_FILE_NAME: &str = "node.identity";
 /// Holds the path of that key's file, which is relative only for the default one. Builds before 0.4.0 do not write it.
 pub const KEY_PATH_FILE_NAME: &str = "node.key-path";
+/// Holds the message of a change of the key, from the change until a start has succeeded and so reported it.
+const CHANGE_FILE_NAME: &str = "identity-change.txt";
 
 /// The key of this run, and what the data directory says about earlier runs.
 pub struct Identity {
@@ -39,10 +44,10 @@ impl Identity {
         let identity_path = data_directory.join(IDENTITY_FILE_NAME);
         let previous_key = identity_path.exists().then(|| read_public_key(&identity_path)).transpose()?;
         let default_path = data_directory.join(DEFAULT_KEY_FILE_NAME);
-        let external_path =
-            key_file.map(|path| fs::canonicalize(path).unwrap_or_else(|_| Path::new("/").join(path)));
-        let external_path =
-            external_path.filter(|path| fs::canonicalize(&default_path).ok().as_ref() != Some(path));
+        // The links stay unresolved, because an update of a Kubernetes secret deletes their targets.
+        let external_path = key_file
+            .filter(|path| fs::canonicalize(path).ok() != fs::canonicalize(&default_path).ok())
+            .map(|path| std::path::absolute(path).unwrap_or_else(|_| Path::new("/").join(path)));
         let key_path_line = format!("{}\n", external_path.unwrap_or(DEFAULT_KEY_FILE_NAME.into()).display());
         let (key_pair, new_key_path) = match (key_file, previous_key) {
             (Some(path), _) => (KeyPair::load(path)?, None),
@@ -61,31 +66,75 @@ impl Identity {
     /// Writes the files once `node` has opened the chain in the data directory.
     pub fn save(&self, node: &NodeHandle) -> anyhow::Result<()> {
         let key = self.key_pair.public_key();
+        let change = match self.previous_key {
+            Some(previous_key) if previous_key != key => {
+                Some(format!("the node's key changed from {previous_key} to {key}"))
+            }
+            None if self.new_key_path.is_some() && self.has_chain => {
+                Some(format!("the data directory had a chain but no key, so the node has the new key {key}"))
+            }
+            _ => None,
+        };
+        if let Some(message) = &change {
+            self.write_record(CHANGE_FILE_NAME, message)?;
+        }
+        if let Ok(file) = read_text_file(&self.directory.path().join(CHANGE_FILE_NAME)) {
+            node.problems().report_problem(Problem::IdentityChanged, file.get_trimmed_text());
+        }
         if let Some(path) = &self.new_key_path {
             self.directory.check_lock().with_context(|| format!("cannot write {}", path.display()))?;
             self.key_pair.save(path)?;
             tracing::warn!(%key, ?path, "created a new key: back it up");
-            if self.has_chain {
-                let message =
-                    format!("the data directory had a chain but no key, so the node has the new key {key}");
-                node.problems().report_problem(Problem::IdentityChanged, message);
-            }
         }
-        if let Some(previous_key) = self.previous_key.filter(|previous_key| *previous_key != key) {
-            let message = format!("the node's key changed from {previous_key} to {key}");
-            node.problems().report_problem(Problem::IdentityChanged, message);
-        }
-        for (name, line) in
-            [(IDENTITY_FILE_NAME, &format!("{key}\n")), (KEY_PATH_FILE_NAME, &self.key_path_line)]
-        {
-            let path = self.directory.path().join(name);
-            if !fs::read(&path).is_ok_and(|bytes| bytes == line.as_bytes()) {
-                replace_data_file(&self.directory, name, line.as_bytes(), FileAccess::Public)
-                    .with_context(|| format!("cannot write {}", path.display()))?;
-            }
-        }
-        Ok(())
+        self.write_record(IDENTITY_FILE_NAME, &format!("{key}\n"))?;
+        self.write_record(KEY_PATH_FILE_NAME, &self.key_path_line)
     }
+
+    fn write_record(&self, name: &str, text: &str) -> anyhow::Result<()> {
+        let path = self.directory.path().join(name);
+        if fs::read(&path).is_ok_and(|bytes| bytes == text.as_bytes()) {
+            return Ok(());
+        }
+        replace_data_file(&self.directory, name, text.as_bytes(), FileAccess::Public)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Call this once the node serves its warnings, so that the next start does not repeat that of a changed key.
+    pub fn finish_start(&self) {
+        // A file that remains only repeats the warning.
+        self.directory.remove_file(CHANGE_FILE_NAME).ok();
+    }
+}
+
+/// A valid key file.
+pub struct KeyFile {
+    pub path: PathBuf,
+    pub bytes: Vec<u8>,
+    pub key: PublicKey,
+}
+
+impl KeyFile {
+    pub fn parse(path: &Path, bytes: Vec<u8>) -> anyhow::Result<Self> {
+        let key = KeyPair::parse(&decode_text_file(path, &bytes)?)?.public_key();
+        Ok(Self { path: path.to_owned(), bytes, key })
+    }
+
+    /// Reads a regular file.
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        Self::parse(path, read_regular_file(path, MAXIMUM_TEXT_BYTES)?)
+    }
+
+    /// Reads `path`, the value of --key-file for `directory`. It may be a pipe, unless the directory's owner controls it.
+    pub fn load_argument(path: &Path, directory: &OwnedDirectory) -> anyhow::Result<Self> {
+        if directory.can_owner_redirect(path) {
+            return directory.run_as_owner(|_| Self::load(path));
+        }
+        Self::parse(path, read_bounded_file(path, MAXIMUM_TEXT_BYTES)?)
+    }
+}
+
+fn read_text_file(path: &Path) -> anyhow::Result<TextFile> {
+    Ok(decode_text_file(path, &read_regular_file(path, MAXIMUM_TEXT_BYTES)?)?)
 }
 
 /// Reads the file [`IDENTITY_FILE_NAME`] at `path`.
@@ -103,24 +152,28 @@ pub fn read_key_path(path: &Path) -> anyhow::Result<String> {
 
 /// Returns the file with the key that last used `data_directory`: `key_file`, or else the recorded or the default
 /// one. Returns `None` if the directory has never had a key.
-pub fn find_key_file(data_directory: &Path, key_file: Option<&Path>) -> anyhow::Result<Option<PathBuf>> {
+pub fn find_key_file(
+    data_directory: &Path,
+    key_file: Option<anyhow::Result<KeyFile>>,
+) -> anyhow::Result<Option<KeyFile>> {
     let (identity_path, default_path) =
         (data_directory.join(IDENTITY_FILE_NAME), data_directory.join(DEFAULT_KEY_FILE_NAME));
     if !has_entry(&identity_path)? {
-        return Ok(key_file.map(Path::to_owned).or(has_entry(&default_path)?.then_some(default_path)));
+        let has_default_key = has_entry(&default_path)?;
+        return key_file.or_else(|| has_default_key.then(|| KeyFile::load(&default_path))).transpose();
     }
     let expected_key = read_public_key(&identity_path)?;
-    let check_key = |path: &Path| {
-        let key = KeyPair::load(path)?.public_key();
-        ensure!(key == expected_key, "{} has the key {key}", path.display());
-        Ok(Some(path.to_owned()))
+    let check_key = |file: KeyFile| {
+        ensure!(file.key == expected_key, "{} has the key {}", file.path.display(), file.key);
+        Ok(Some(file))
     };
+    let load_key = |path: &Path| KeyFile::load(path).and_then(check_key);
     let result = match (key_file, read_key_path(&data_directory.join(KEY_PATH_FILE_NAME))) {
-        (Some(path), _) => check_key(path),
+        (Some(file), _) => file.and_then(check_key),
         (None, Ok(path)) => {
-            check_key(&data_directory.join(path)).or_else(|error| check_key(&default_path).or(Err(error)))
+            load_key(&data_directory.join(path)).or_else(|error| load_key(&default_path).or(Err(error)))
         }
-        (None, Err(_)) => check_key(&default_path),
+        (None, Err(_)) => load_key(&default_path),
     };
     result.with_context(|| {
         format!("wallets know the node as {expected_key}; give the file of that key as --key-file")

@@ -290,7 +290,7 @@ impl Draft {
         );
         output.print_result(
             &json!({
-                "path": self.arguments.output,
+                "path": self.arguments.output.to_string_lossy(),
                 "peer_count": count_peers(peers),
                 "address_count": peers.len(),
                 "monitor_count": count_peers(&roles.monitors),

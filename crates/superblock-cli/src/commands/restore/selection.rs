@@ -3,28 +3,41 @@
 use std::{io::ErrorKind, path::Path};
 
 use anyhow::Context;
-use superblock_chain::{Consensus, Hash};
-use superblock_net::read_bounded_file;
-use superblock_node::PEER_LIST_FILE_NAMES;
-use superblock_store::{StoreError, StoreView};
+use superblock_chain::{ChainView, Consensus};
+use superblock_net::read_opened_file;
+use superblock_node::{PEER_LIST_FILE_NAMES, RESTORE_MARKER_NAME, rank_list_copy};
+use superblock_store::{StoreError, StoreView, is_access_or_resource_error};
 use superblock_wire::{FileError, MAXIMUM_PEER_LIST_BYTES, PeerListError, SignedPeerList};
 
 use super::Backup;
 use crate::{
     commands::node::identity::{DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME},
-    file_copies::has_entry,
+    file_copies::{SourceFile, has_entry},
 };
 
-/// Returns the well-formed lists in `directory`, with their file names.
-fn read_lists(directory: &Path) -> anyhow::Result<Vec<(SignedPeerList, &'static str)>> {
+/// A well-formed list, and the permission bits of its file.
+#[derive(Clone)]
+pub(super) struct SavedList {
+    pub list: SignedPeerList,
+    pub mode: u32,
+}
+
+/// Returns the lists in those files of `directory` whose names pass `is_included`.
+fn read_lists(directory: &Path, is_included: impl Fn(&str) -> bool) -> anyhow::Result<Vec<SavedList>> {
     let mut lists = Vec::new();
-    for name in PEER_LIST_FILE_NAMES {
+    for name in PEER_LIST_FILE_NAMES.into_iter().filter(|name| is_included(name)) {
         let path = directory.join(name);
-        match read_bounded_file(&path, MAXIMUM_PEER_LIST_BYTES) {
-            Err(FileError::Read { cause, .. })
-                if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::FileTooLarge) => {}
-            // A list that cannot be read now may be the newest.
-            result => lists.extend(SignedPeerList::parse(&result?).ok().map(|list| (list, name))),
+        if path.metadata().map_or_else(|error| error.kind() == ErrorKind::NotFound, |entry| !entry.is_file())
+        {
+            continue;
+        }
+        // A list that cannot be read now may be the newest.
+        let file = SourceFile::open(&path)?;
+        match read_opened_file(Ok(file.start_reading()?), &path, MAXIMUM_PEER_LIST_BYTES) {
+            Err(FileError::Read { cause, .. }) if cause.kind() == ErrorKind::FileTooLarge => {}
+            result => {
+                lists.extend(SignedPeerList::parse(&result?).map(|list| SavedList { list, mode: file.mode }));
+            }
         }
     }
     Ok(lists)
@@ -37,10 +50,11 @@ pub(super) fn check_network(data_directory: &Path, consensus: &Consensus) -> any
         Ok(_) => return Ok(()),
         Err(StoreError::NotFound { .. } | StoreError::CorruptLog { .. } | StoreError::NewerFormat { .. }) => {
         }
+        Err(StoreError::Io { cause, .. }) if !is_access_or_resource_error(&cause) => {}
         Err(error @ StoreError::OtherNetwork { .. }) => return Err(error).context(ADVICE),
         Err(error) => return Err(error.into()),
     }
-    for (list, _) in read_lists(data_directory)? {
+    for SavedList { list, .. } in read_lists(data_directory, |_| true)? {
         if let Some(Err(error @ PeerListError::WrongNetwork { .. })) =
             list.publisher().map(|publisher| list.verify_any_format(&consensus.genesis().hash, &publisher))
         {
@@ -52,47 +66,45 @@ pub(super) fn check_network(data_directory: &Path, consensus: &Consensus) -> any
 
 /// Returns whether a node that serves `current` loses no rotation and no newer version through `list`.
 fn is_successor(list: &SignedPeerList, current: &SignedPeerList) -> bool {
-    let (keys, current_keys) = (list.list_publishers(), current.list_publishers());
-    current_keys.iter().all(|key| keys.contains(key))
-        && (keys.len(), list.version()) > (current_keys.len(), current.version())
+    let keys = list.list_publishers();
+    current.list_publishers().iter().all(|key| keys.contains(key))
+        && rank_list_copy(list) > rank_list_copy(current)
 }
 
-/// Returns the newest list in `directory` whose signatures are valid.
-fn find_newest_list(
+/// Returns the newest of [`read_lists`] whose signatures are valid.
+pub(super) fn find_newest_list(
     directory: &Path,
-    genesis_hash: &Hash,
-) -> anyhow::Result<Option<(SignedPeerList, &'static str)>> {
-    let mut lists = read_lists(directory)?;
-    lists.retain(|(list, _)| {
-        list.publisher().is_none_or(|publisher| list.verify_any_format(genesis_hash, &publisher).is_ok())
-    });
-    Ok(lists.into_iter().max_by_key(|(list, _)| (list.list_publishers().len(), list.version())))
+    consensus: &Consensus,
+    is_included: impl Fn(&str) -> bool,
+) -> anyhow::Result<Option<SavedList>> {
+    let is_valid = |SavedList { list, .. }: &SavedList| {
+        list.publisher().is_none_or(|key| list.verify_any_format(&consensus.genesis().hash, &key).is_ok())
+    };
+    let lists = read_lists(directory, is_included)?.into_iter();
+    Ok(lists.filter(is_valid).max_by_key(|saved| rank_list_copy(&saved.list)))
 }
 
-/// Returns each file to restore, as its names in the backup and in `data_directory`.
+/// Returns the list that the restored node serves: that of `data_directory`, unless the backup's succeeds it.
+pub(super) fn select_list(backup: &Backup, data_directory: &Path) -> anyhow::Result<Option<SavedList>> {
+    let current = find_newest_list(data_directory, backup.view.consensus(), |_| true)?;
+    let is_newer =
+        |saved: &SavedList| current.as_ref().is_none_or(|current| is_successor(&saved.list, &current.list));
+    Ok(backup.list.clone().filter(is_newer).or(current))
+}
+
+/// Returns the names of the backup's files, beside the chain and the list, that `data_directory` gets.
 ///
 /// The key and its records come from the backup if it has the key, and so does a chain that was set aside. Any other file that the node
-/// has is at least as recent as the backup's, unless it is a list that the backup's succeeds.
-pub(super) fn select_node_files(
-    backup: &Backup,
-    data_directory: &Path,
-    genesis_hash: &Hash,
-) -> anyhow::Result<Vec<(String, String)>> {
-    let mut copies = Vec::new();
+/// has is at least as recent as the backup's.
+pub(super) fn select_node_files(backup: &Backup, data_directory: &Path) -> anyhow::Result<Vec<String>> {
+    let mut names = Vec::new();
     for name in &backup.node_file_names {
         let is_selected = match name.as_str() {
             DEFAULT_KEY_FILE_NAME | IDENTITY_FILE_NAME | KEY_PATH_FILE_NAME if backup.key.is_some() => true,
-            name if PEER_LIST_FILE_NAMES.contains(&name) => false,
+            name if PEER_LIST_FILE_NAMES.contains(&name) || name == RESTORE_MARKER_NAME => false,
             name => name.contains('/') || !has_entry(&data_directory.join(name))?,
         };
-        copies.extend(is_selected.then(|| (name.clone(), name.clone())));
+        names.extend(is_selected.then(|| name.clone()));
     }
-    let current = find_newest_list(data_directory, genesis_hash)?;
-    if let Some((list, source_name)) = find_newest_list(backup.directory, genesis_hash)?
-        && backup.node_file_names.iter().any(|name| name == source_name)
-        && current.is_none_or(|(current, _)| is_successor(&list, &current))
-    {
-        copies.extend(PEER_LIST_FILE_NAMES.map(|name| (source_name.to_owned(), name.to_owned())));
-    }
-    Ok(copies)
+    Ok(names)
 }

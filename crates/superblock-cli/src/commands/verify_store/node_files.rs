@@ -5,13 +5,19 @@ use std::path::Path;
 use anyhow::ensure;
 use serde::Serialize;
 use superblock_chain::Hash;
-use superblock_net::{StoredFile, read_bounded_file};
 use superblock_node::PEER_LIST_FILE_NAMES;
-use superblock_wire::{KeyPair, MAXIMUM_PEER_LIST_BYTES, PublicKey, SignedPeerList};
+use superblock_wire::{MAXIMUM_PEER_LIST_BYTES, PublicKey, SignedPeerList};
 
-use crate::commands::node::identity::{
-    DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, read_key_path, read_public_key,
+use crate::{
+    commands::node::identity::{
+        DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, KeyFile, read_key_path,
+        read_public_key,
+    },
+    file_copies::read_regular_file,
 };
+
+/// The path of a key file that replaces a directory's own, and the result of reading it.
+pub type GivenKey<'a> = (&'a Path, anyhow::Result<KeyFile>);
 
 /// A defect of a file that holds no blocks.
 #[derive(Serialize)]
@@ -29,8 +35,8 @@ pub struct NodeFiles {
     external_key_path: Option<String>,
 }
 
-fn verify_key(path: &Path, expected_key: Option<PublicKey>) -> anyhow::Result<PublicKey> {
-    let key = KeyPair::load(path)?.public_key();
+fn verify_key(file: anyhow::Result<KeyFile>, expected_key: Option<PublicKey>) -> anyhow::Result<PublicKey> {
+    let key = file?.key;
     let expected_key = expected_key.unwrap_or(key);
     ensure!(
         key == expected_key,
@@ -41,27 +47,31 @@ fn verify_key(path: &Path, expected_key: Option<PublicKey>) -> anyhow::Result<Pu
 
 /// The network file is not needed: the signatures of a named list show whether it is complete.
 fn verify_saved_list(path: &Path, genesis_hash: &Hash) -> anyhow::Result<()> {
-    let list = SignedPeerList::parse(&read_bounded_file(path, MAXIMUM_PEER_LIST_BYTES)?)?;
+    let list = SignedPeerList::parse(&read_regular_file(path, MAXIMUM_PEER_LIST_BYTES)?)?;
     list.publisher().map(|publisher| list.verify_any_format(genesis_hash, &publisher)).transpose()?;
     Ok(())
 }
 
 impl NodeFiles {
     /// `key_file` replaces the key in `directory`.
-    pub fn verify_directory(directory: &Path, key_file: Option<&Path>, genesis_hash: &Hash) -> Self {
+    pub fn verify_directory(directory: &Path, key_file: Option<GivenKey>, genesis_hash: &Hash) -> Self {
         let mut files = Self::default();
         let expected_key = files.verify_optional_file(directory, IDENTITY_FILE_NAME, read_public_key);
         let key_path = files.verify_optional_file(directory, KEY_PATH_FILE_NAME, read_key_path);
-        let verify_node_key = |path: &Path| verify_key(path, expected_key);
+        let verify_node_key = |path: &Path| verify_key(KeyFile::load(path), expected_key);
         let default_path = directory.join(DEFAULT_KEY_FILE_NAME);
         files.verified_key = match (key_file, key_path.as_deref()) {
-            (Some(path), _) => files.record_result(&path.display().to_string(), verify_node_key(path)),
+            (Some((path, file)), _) => {
+                files.record_result(&path.display().to_string(), verify_key(file, expected_key))
+            }
             (None, Some(DEFAULT_KEY_FILE_NAME)) => {
                 files.record_result(DEFAULT_KEY_FILE_NAME, verify_node_key(&default_path))
             }
             // The directory can have a copy of the external key, or a key from before `key_file` was set.
             (None, Some(_)) => files
-                .verify_optional_file(directory, DEFAULT_KEY_FILE_NAME, |path| verify_key(path, None))
+                .verify_optional_file(directory, DEFAULT_KEY_FILE_NAME, |path| {
+                    verify_key(KeyFile::load(path), None)
+                })
                 .filter(|key| Some(*key) == expected_key),
             (None, None) => files.verify_optional_file(directory, DEFAULT_KEY_FILE_NAME, verify_node_key),
         };

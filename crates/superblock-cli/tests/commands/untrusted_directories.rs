@@ -1,0 +1,214 @@
+//! Commands on a data directory whose owner has planted links, FIFOs and private files.
+
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink},
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use crate::{
+    backup::read_tree,
+    support::{Process, Workspace},
+};
+
+const BACKUP_COMMAND: &str = "backup --data-directory data --output-directory backup";
+const RESTORE_COMMAND: &str = "restore --backup-directory backup --data-directory data";
+const SERVICE_ID: u32 = 10_001;
+
+/// Writes `data` with a chain and a key, and `secret/publisher.key`, which only the test's user can reach.
+fn create_workspace() -> Workspace {
+    let workspace = Workspace::new();
+    workspace.run_command("generate --blocks 5000 --output-directory data", 0);
+    workspace.run_command("key generate data/node.key", 0);
+    fs::create_dir(workspace.get_path("secret")).unwrap();
+    workspace.run_command("key generate secret/publisher.key", 0);
+    set_mode(&workspace.get_path("secret"), 0o700);
+    workspace
+}
+
+fn set_mode(path: &Path, mode: u32) {
+    fs::set_permissions(path, PermissionsExt::from_mode(mode)).unwrap();
+}
+
+fn give_to_service_user(workspace: &Workspace, name: &str) {
+    let owner = format!("{SERVICE_ID}:{SERVICE_ID}");
+    assert!(
+        Command::new("chown").args(["-hR", &owner]).arg(workspace.get_path(name)).status().unwrap().success()
+    );
+}
+
+fn get_owner(workspace: &Workspace, name: impl AsRef<Path>) -> (u32, u32) {
+    let metadata = workspace.get_path(name).metadata().unwrap();
+    (metadata.uid(), metadata.gid())
+}
+
+#[test]
+fn no_symbolic_link_is_copied() {
+    for (name, target) in [("node.notes", "secret/publisher.key"), ("future-chain-x", "secret")] {
+        let workspace = create_workspace();
+        symlink(workspace.get_path(target), workspace.get_path("data").join(name)).unwrap();
+        for command in [BACKUP_COMMAND, "restore --backup-directory data --data-directory restored"] {
+            workspace.assert_error(command, &[name, "symbolic link"]);
+        }
+    }
+}
+
+#[test]
+fn no_command_waits_for_a_fifo() {
+    let names =
+        ["node.notes", "node.key", "node.identity", "node.key-path", "peer-list.toml", "manifest.json"];
+    for name in names.into_iter().chain(["chain.log", "chain.lock", "chain.log.length"]) {
+        let workspace = create_workspace();
+        workspace.run_command(BACKUP_COMMAND, 0);
+        let path = workspace.get_path("data").join(name);
+        fs::remove_file(&path).ok();
+        assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+        for command_line in [
+            "backup --data-directory data --output-directory second",
+            "verify-store --data-directory data",
+            "network-file --network data/network.toml --output network.toml --data-directory data",
+            "restore --backup-directory data --data-directory restored",
+            RESTORE_COMMAND,
+        ] {
+            let mut command = workspace.build_command(command_line);
+            let status = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null())).wait_for_exit();
+            assert!(matches!(status.code(), Some(0 | 1)), "{name}: {command_line}: {status}");
+        }
+    }
+}
+
+#[test]
+fn no_copy_is_more_readable_than_its_source() {
+    let workspace = create_workspace();
+    fs::create_dir(workspace.get_path("data/future-chain-x")).unwrap();
+    workspace.write_file("data/future-chain-x/file", "");
+    for name in read_tree(&workspace.get_path("data")).keys() {
+        set_mode(&workspace.get_path("data").join(name), 0o600);
+    }
+    // Release 0.5.0 gave such a file this mode in a backup, whose directory alone protected it.
+    workspace.write_file("data/node.key.bak", workspace.read_file("data/node.key"));
+    set_mode(&workspace.get_path("data/node.key.bak"), 0o644);
+    workspace.run_command(BACKUP_COMMAND, 0);
+    workspace.run_command("restore --backup-directory backup --data-directory restored", 0);
+    for directory in ["backup", "restored"].map(|name| workspace.get_path(name)) {
+        let mut names = Vec::from_iter(read_tree(&directory).into_keys());
+        names.retain(|name| {
+            !["manifest.json", "manifest.sha256", "chain.lock"].contains(&name.to_str().unwrap())
+        });
+        assert!(names.len() >= 6, "{names:?}");
+        for path in names.iter().map(|name| directory.join(name)) {
+            assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600, "{path:?}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn root_reads_only_what_the_owner_and_group_of_the_directory_can() {
+    let plant_hard_link: fn(&Workspace) = |workspace| {
+        fs::hard_link(workspace.get_path("secret/publisher.key"), workspace.get_path("data/node.notes"))
+            .unwrap();
+    };
+    let plant_key_link: fn(&Workspace) = |workspace| {
+        fs::remove_file(workspace.get_path("data/node.key")).unwrap();
+        symlink(workspace.get_path("secret/publisher.key"), workspace.get_path("data/node.key")).unwrap();
+    };
+    let plant_key_path: fn(&Workspace) = |workspace| {
+        workspace.write_file(
+            "data/node.identity",
+            &workspace.run_command("key show secret/publisher.key", 0).stdout[..64],
+        );
+        workspace
+            .write_file("data/node.key-path", workspace.get_path("secret/publisher.key").to_str().unwrap());
+    };
+    // The second is a container's volume.
+    for (uid, mode) in [(SERVICE_ID, 0o755), (0, 0o775)] {
+        for (plant_file, flags) in [
+            (plant_hard_link, ""),
+            (plant_key_link, ""),
+            (plant_key_link, "--key-file data/node.key"),
+            (plant_key_path, ""),
+        ] {
+            let workspace = create_workspace();
+            set_mode(&workspace.get_path(""), 0o755);
+            give_to_service_user(&workspace, "data");
+            chown(workspace.get_path("data"), Some(uid), None).unwrap();
+            set_mode(&workspace.get_path("data"), mode);
+            plant_file(&workspace);
+            workspace.assert_error(&format!("{BACKUP_COMMAND} {flags}"), &["Permission denied"]);
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn root_writes_only_what_the_owner_and_group_of_the_directory_can() {
+    let workspace = create_workspace();
+    set_mode(&workspace.get_path(""), 0o755);
+    fs::create_dir(workspace.get_path("data/future-chain-x")).unwrap();
+    workspace.write_file("data/future-chain-x/publisher.key", "planted");
+    give_to_service_user(&workspace, "data");
+    workspace.run_command(BACKUP_COMMAND, 0);
+    let expected_files = read_tree(&workspace.get_path("secret"));
+    fs::remove_dir_all(workspace.get_path("data/future-chain-x")).unwrap();
+    for (name, target, command) in [
+        ("future-chain-x", "secret", RESTORE_COMMAND),
+        ("chain.lock", "secret/new", RESTORE_COMMAND),
+        ("keys", "secret", &format!("{RESTORE_COMMAND} --key-file data/keys/node.key")),
+        ("backups", "secret", "backup --data-directory data --output-directory data/backups/new"),
+    ] {
+        let path = workspace.get_path("data").join(name);
+        fs::remove_file(&path).ok();
+        symlink(workspace.get_path(target), &path).unwrap();
+        workspace.run_command(command, 1);
+        assert!(read_tree(&workspace.get_path("secret")) == expected_files, "{name}");
+        fs::remove_file(path).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn restored_files_get_the_owner_and_group_of_a_directory_below_a_private_one() {
+    let workspace = create_workspace();
+    set_mode(&workspace.get_path(""), 0o700);
+    give_to_service_user(&workspace, "data");
+    workspace.run_command(BACKUP_COMMAND, 0);
+    workspace.run_command("verify-store --data-directory data", 0);
+    assert_eq!(get_owner(&workspace, "backup"), (0, 0));
+    fs::create_dir(workspace.get_path("restored")).unwrap();
+    give_to_service_user(&workspace, "restored");
+    workspace.write_file("restored/chain.lock", "");
+    workspace.run_command("restore --backup-directory backup --data-directory restored", 0);
+    for name in read_tree(&workspace.get_path("restored")).keys() {
+        assert_eq!(get_owner(&workspace, Path::new("restored").join(name)), (SERVICE_ID, SERVICE_ID));
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[ignore = "needs root"]
+fn a_key_file_has_its_owner_and_group_whenever_a_restore_is_killed() {
+    let workspace = create_workspace();
+    set_mode(&workspace.get_path(""), 0o755);
+    workspace.build_fault_library();
+    give_to_service_user(&workspace, "data");
+    workspace.run_command(BACKUP_COMMAND, 0);
+    let directory = workspace.get_path("secret").canonicalize().unwrap();
+    let key_path = directory.join("node.key");
+    for index in 0.. {
+        let mut command = workspace.build_command(&format!("{RESTORE_COMMAND} --key-file"));
+        command.arg(&key_path).env("LD_PRELOAD", workspace.get_path("file_faults.so"));
+        command.env("FAULT_DIRECTORY", &directory).env("FAULT_INDEX", index.to_string());
+        let status = command.envs([("FAULT_ERRNO", "0"), ("FAULT_COUNT", "1")]).output().unwrap().status;
+        assert!(
+            !key_path.exists() || get_owner(&workspace, &key_path) == (SERVICE_ID, SERVICE_ID),
+            "{index}"
+        );
+        if status.code().is_some() {
+            assert!(status.success() && key_path.exists() && index > 3, "{index}");
+            break;
+        }
+        fs::remove_file(&key_path).ok();
+    }
+}

@@ -1,0 +1,29 @@
+# What root may do in a directory of the service user
+
+**Problem.** The manual has root run `backup` and `restore`, and the node's user owns the data directory. With one symbolic link that user made root read any file for it, or
+write into any directory ([O35](bugs/o35-root-follows-links.md)). Reading the code showed more ways: a hard link, `node.key-path` with a matching `node.identity`, a link named `chain.lock`,
+a FIFO or a device under any name, and a swap between any check and its use. `verify-store` and `network-file` read the same files.
+
+| option | result |
+|---|---|
+| Check each path before its use | Every check is a race, and `node.key-path` names a file outside the directory by design. |
+| Descriptor-relative calls that follow no link, as in `cap-std` | It stops symbolic links, but not hard links or the recorded key path. Those need a copy of the kernel's permission check, with groups and ACLs. The store's readers would need a second implementation. |
+| A child process as the owner, with a pipe to root | As safe as the next, and needs a protocol for files and errors. |
+| `setfsuid` in each thread | Only Linux has it, and a worker thread that omits the call is root. |
+| **The whole process takes the owner's effective ids, in phases** | Chosen. The kernel checks every operation, also in code that is added later. |
+
+`backup` opens and maps its sources as the owner, and then writes as root. `restore` opens the backup as *its* owner, and then writes as the data directory's. Only descriptors pass
+between the phases, so the commands raise their soft limit of descriptors. The copies follow no link either, because `cp -r` gives root a directory that still has the user's links.
+
+## Details that a first design got wrong
+
+- **The directory's group is not the user's.** The manual's `install -d -o superblock` leaves root's group, so the groups come from the user's account.
+- **The owner may not reach its own directory**, as below Docker's volumes. The command then uses the descriptor's path in `/proc`.
+- **The operator's own paths can be the user's too**: `--key-file /var/lib/superblock/node.key`, or an output directory below the data directory. Those are used as the owner.
+- **A volume can belong to root and be writable for the node's group.** The owner is then that of its entries.
+
+## Costs and limits
+
+A node that runs as root in a directory of another user cannot be backed up until the directory is root's. On macOS the commands must run as the owner.
+The path that the operator gives is trusted up to its last component: a directory of root's below one of the service user's is not protected, nor is a shared directory of root's while
+it has no entry of another user.
