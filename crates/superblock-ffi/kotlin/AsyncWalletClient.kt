@@ -29,12 +29,18 @@ class AsyncWalletClient(
     /** See [WalletClient.importPeerList]. */
     suspend fun importPeerList(peerList: ByteArray): Boolean = runCall { client.importPeerList(peerList, it) }
 
-    /** See [WalletClient.send]. */
+    /**
+     * See [WalletClient.send]. A cancelled first attempt returns its result, and so does a cancelled send with `saveError`.
+     * An enclosing `withTimeout` still discards that result, and its exception permits no other payment.
+     */
     suspend fun send(
         transaction: ByteArray,
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
         isFirstAttempt: Boolean = false,
-    ): SendResult = runCall({ client.restoreSend(transaction, it) }) { client.send(transaction, timeoutMs, it, isFirstAttempt) }
+    ): SendResult =
+        runCall({ client.restoreSend(transaction, it) }, { isFirstAttempt || it.getOrNull()?.saveError != null }) {
+            client.send(transaction, timeoutMs, it, isFirstAttempt)
+        }
 
     /** See [WalletClient.listSends]. */
     suspend fun listSends(): List<SentPayment> = runCall { client.listSends() }
@@ -69,15 +75,16 @@ fun Follower.asFlow(): Flow<FollowUpdate> =
     // The `flow` builder would discard an update if the coroutine were cancelled just before `emit`.
     object : Flow<FollowUpdate> {
         override suspend fun collect(collector: FlowCollector<FollowUpdate>) {
-            while (true) collector.emit(runCall(::restoreUpdate, ::waitForUpdate))
+            while (true) collector.emit(runCall(::restoreUpdate, call = ::waitForUpdate))
         }
     }
 
 // The call starts even in a cancelled coroutine, so that a cancelled send is stored.
-// `undo` gets a result that the cancellation discards.
+// `undo` gets a result that the cancellation discards. It discards no outcome that `overridesCancellation` accepts.
 @OptIn(DelicateCoroutinesApi::class, ExperimentalCoroutinesApi::class)
 private suspend fun <T> runCall(
     undo: (T) -> Unit = {},
+    overridesCancellation: (Result<T>) -> Boolean = { false },
     call: (Cancellation) -> T,
 ): T {
     var outcome: Result<T>? = null
@@ -95,6 +102,7 @@ private suspend fun <T> runCall(
             }
         }
     } catch (error: CancellationException) {
+        outcome?.takeIf(overridesCancellation)?.let { return it.getOrThrow() }
         outcome?.onSuccess { withContext(NonCancellable + Dispatchers.IO) { runCatching { undo(it) } } }
         throw error
     }

@@ -10,7 +10,7 @@ use crate::error::WalletError;
 /// Cancels the calls that it is passed to, from any thread.
 #[derive(Default, uniffi::Object)]
 pub struct Cancellation {
-    token: CancellationToken,
+    pub(crate) token: CancellationToken,
 }
 
 #[uniffi::export]

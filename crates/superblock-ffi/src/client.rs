@@ -1,6 +1,6 @@
 //! The client and its options.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use superblock_client::{Client, ClientOptions, Environment, SendOptions, SendStatus, SyncOptions};
 
@@ -159,7 +159,8 @@ impl WalletClient {
     /// confirmed or withdrawn, also if the call is cancelled. Sending the same bytes again is safe.
     ///
     /// `is_first_attempt` states that these bytes were never sent. Only then can the status be "not sent", and only
-    /// then is a failure to store them an error.
+    /// then is a failure to store them an error. A cancelled first attempt returns its result, and so does a cancelled
+    /// send with `save_error`.
     #[uniffi::method(default(timeout_ms = 45000, cancellation = None, is_first_attempt = false))]
     pub fn send(
         &self,
@@ -172,7 +173,10 @@ impl WalletClient {
         let (runtime, timeout_ms) = create_network_runtime()
             .map_or_else(|_| (create_offline_runtime(), 0), |runtime| (runtime, timeout_ms));
         let (timeout, options) = (convert_milliseconds(timeout_ms), SendOptions { is_first_attempt });
-        run_started_call(runtime, cancellation, self.0.send_with_options(&transaction, timeout, options))
+        let cancellation = cancellation.unwrap_or_default();
+        let send =
+            self.0.send_until_cancelled(&transaction, timeout, options, cancellation.token.cancelled());
+        Ok(runtime.block_on(Box::pin(send))?.ok_or(WalletError::Cancelled)?.into())
     }
 
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.
@@ -254,13 +258,13 @@ impl WalletClient {
         result.restore_notices(&self.0).map(drop)
     }
 
-    /// Like `restore_result`, for the `result` of sending `transaction`. After "not sent", it stores the transaction.
+    /// Like `restore_result`, for the `result` of sending `transaction`. After "not sent" or `save_error`, it stores
+    /// the transaction, or else the next result has `state_recovery`.
     pub fn restore_send(&self, transaction: Vec<u8>, result: SendResult) -> Result<(), WalletError> {
-        let mut state_recovery = result.state_recovery;
-        if result.status == SendStatus::NotSent {
-            state_recovery = state_recovery.or(self.send(transaction, 0, None, false)?.state_recovery);
+        self.0.restore_notices(None, &[], result.state_recovery);
+        if result.status == SendStatus::NotSent || result.save_error.is_some() {
+            self.0.store_abandoned_send(&transaction, Duration::ZERO);
         }
-        self.0.restore_notices(None, &[], state_recovery);
         Ok(())
     }
 

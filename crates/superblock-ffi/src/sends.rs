@@ -88,7 +88,7 @@ pub struct SendResult {
     /// Set if the state could not be written. `status` is valid, but the transaction may be unsent and unstored,
     /// so send the same bytes again.
     #[uniffi(default = None)]
-    save_error: Option<String>,
+    pub(crate) save_error: Option<String>,
     /// Whether it is withdrawn. It is then not stored, and is not transmitted until `resume_send`.
     #[uniffi(default = false)]
     is_withdrawn: bool,

@@ -27,7 +27,7 @@ public struct AsyncWalletClient: Sendable {
     try await runCall { try client.importPeerList(peerList: peerList, cancellation: $0) }
   }
 
-  /// See `WalletClient.send`.
+  /// See `WalletClient.send`. A cancelled first attempt returns its result, and so does a cancelled send with `saveError`.
   public func send(
     transaction: Data, timeoutMs: UInt32 = defaultTimeoutMs, isFirstAttempt: Bool = false
   ) async throws -> SendResult {

@@ -186,14 +186,18 @@ fun main(arguments: Array<String>) =
             }.join()
             checkEqual(listOf(computeTransactionId(transaction) to SendStatus.UNKNOWN), client.listSends().map { it.id to it.status })
 
-            // The blocked thread cannot resume the coroutine, so the cancellation discards its result.
-            val send =
-                launch(start = CoroutineStart.UNDISPATCHED) {
-                    AsyncWalletClient(client).send(byteArrayOf(1), timeoutMs = 0u, isFirstAttempt = true)
-                }
-            Thread.sleep(1000)
-            send.cancelAndJoin()
-            checkEqual(2, client.listSends().size)
+            // The blocked thread cannot resume the coroutine, so the cancellation follows the library's result.
+            val statuses = mutableListOf<SendStatus>()
+            for (timeoutMs in listOf(0u, 60_000u)) {
+                val send =
+                    launch(start = CoroutineStart.UNDISPATCHED) {
+                        statuses += AsyncWalletClient(client).send(byteArrayOf(1), timeoutMs, isFirstAttempt = true).status
+                    }
+                Thread.sleep(1000)
+                send.cancelAndJoin()
+                checkEqual(statuses.size, client.listSends().size)
+            }
+            checkEqual(listOf(SendStatus.NOT_SENT, SendStatus.UNKNOWN), statuses)
 
             checkWithdrawalAfterCancellation(client)
 

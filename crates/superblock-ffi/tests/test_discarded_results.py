@@ -45,8 +45,8 @@ def interrupt_finished_call(call: Callable[[], object]) -> None:
         call()
 
 
-def cancel_finished_call(call: Callable[[], Awaitable[object]], on_cancel: Callable[[], object] = lambda: None) -> None:
-    """Cancels the task of `call` once the library has returned, and calls `on_cancel` before the task resumes."""
+def cancel_finished_call(call: Callable[[], Awaitable[object]]) -> None:
+    """Cancels the task of `call` once the library has returned."""
 
     async def cancel_task() -> None:
         loop, task = asyncio.get_running_loop(), asyncio.ensure_future(call())
@@ -54,7 +54,6 @@ def cancel_finished_call(call: Callable[[], Awaitable[object]], on_cancel: Calla
             await asyncio.sleep(0)
             wait_until(lambda: deliver_result.called)
         task.cancel()
-        on_cancel()
         with pytest.raises(asyncio.CancelledError):
             await task
 
@@ -156,10 +155,10 @@ def test_discarded_send_is_stored_again_unless_it_is_withdrawn(
     devnet: Devnet, state_path: str, is_withdrawn: bool
 ) -> None:
     client = WalletClient(devnet.network_path, state_path)
-    cancel_finished_call(
-        lambda: AsyncWalletClient(client).send(b"pay 5", 0, is_first_attempt=True),
-        lambda: is_withdrawn and client.withdraw_send(compute_transaction_id(b"pay 5")),
-    )
+    result = client.send(b"pay 5", 0, is_first_attempt=True)
+    if is_withdrawn:
+        client.withdraw_send(result.id)
+    client.restore_send(b"pay 5", result)
     assert len(client.list_sends()) == (0 if is_withdrawn else 1)
 
 

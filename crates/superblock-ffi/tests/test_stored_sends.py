@@ -25,16 +25,16 @@ from superblock import (
     compute_transaction_id,
     superblock as generated,
 )
-from support import Devnet, format_peer, wait_until
+from support import TIMEOUT_SECONDS, Devnet, format_peer, wait_until
 
 
-@pytest.mark.parametrize("is_first_attempt", [False, True])
-def test_send_with_a_requested_cancellation_is_stored(devnet: Devnet, state_path: str, is_first_attempt: bool) -> None:
+def test_send_with_a_requested_cancellation_is_stored(devnet: Devnet, state_path: str) -> None:
     client, cancellation = WalletClient(devnet.network_path, state_path), Cancellation()
     cancellation.cancel()
     with pytest.raises(WalletError.Cancelled):
-        client.send(b"pay 5", cancellation=cancellation, is_first_attempt=is_first_attempt)
-    assert [send.id for send in client.list_sends()] == [compute_transaction_id(b"pay 5")]
+        client.send(b"pay 5", cancellation=cancellation)
+    assert client.send(b"pay 6", cancellation=cancellation, is_first_attempt=True).status == SendStatus.UNKNOWN, "W62"
+    assert [send.id for send in client.list_sends()] == [compute_transaction_id(text) for text in (b"pay 5", b"pay 6")]
 
 
 def test_send_of_a_cancelled_task_is_stored(devnet: Devnet, state_path: str, silent_peer: socket.socket) -> None:
@@ -45,20 +45,56 @@ def test_send_of_a_cancelled_task_is_stored(devnet: Devnet, state_path: str, sil
             task = asyncio.create_task(AsyncWalletClient(client).send(bytes([index]), is_first_attempt=index % 2 == 0))
             await asyncio.sleep(0)
             task.cancel()
-            with pytest.raises(asyncio.CancelledError):
-                await task
+            await asyncio.wait([task])
+            assert task.cancelled() if index % 2 else task.result().status == SendStatus.UNKNOWN
             assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN] * (index + 1)
 
     asyncio.run(cancel_sends())
 
 
-def test_send_whose_task_is_cancelled_after_not_sent_is_stored(devnet: Devnet, state_path: str) -> None:
+def test_cancelled_first_attempt_returns_before_its_task_is_cancelled(
+    devnet: Devnet, state_path: str, silent_peer: socket.socket
+) -> None:
+    options = WalletOptions(peers=[format_peer(silent_peer)])
+    wallet, statuses = AsyncWalletClient(WalletClient(devnet.network_path, state_path, options)), []
+
+    async def send_and_wait() -> None:
+        statuses.append((await wallet.send(b"pay 5", is_first_attempt=True)).status)
+        await asyncio.sleep(TIMEOUT_SECONDS)
+
+    async def cancel_sends() -> None:
+        statuses.append((await asyncio.wait_for(wallet.send(b"pay 6", is_first_attempt=True), 0.05)).status)
+        task = asyncio.create_task(send_and_wait())
+        await asyncio.sleep(0)
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled()
+
+    asyncio.run(cancel_sends())
+    assert statuses == [SendStatus.UNKNOWN] * 2, "W62"
+
+
+def test_cancelled_send_that_cannot_be_stored_says_so(devnet: Devnet, state_path: str) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    Path(f"{state_path}.tmp").mkdir()
+
+    async def cancel_send(is_first_attempt: bool) -> SendResult:
+        task = asyncio.create_task(AsyncWalletClient(client).send(b"pay 5", is_first_attempt=is_first_attempt))
+        await asyncio.sleep(0)
+        task.cancel()
+        return await task
+
+    assert asyncio.run(cancel_send(False)).save_error, "W64"
+    with pytest.raises(WalletError.StateFile):
+        asyncio.run(cancel_send(True))
+
+
+def test_send_whose_task_is_cancelled_after_not_sent_returns_that(devnet: Devnet, state_path: str) -> None:
     has_returned = threading.Event()
 
     class SignallingClient(WalletClient):
         def send(self, *arguments: Any) -> SendResult:  # noqa: ANN401
             result = super().send(*arguments)
-            assert result.status == SendStatus.NOT_SENT
             has_returned.set()
             return result
 
@@ -67,9 +103,7 @@ def test_send_whose_task_is_cancelled_after_not_sent_is_stored(devnet: Devnet, s
         await asyncio.sleep(0)
         wait_until(has_returned.is_set)
         task.cancel()
-        with pytest.raises(asyncio.CancelledError):
-            await task
-        assert [send.status for send in client.list_sends()] == [SendStatus.UNKNOWN]
+        assert ((await task).status, client.list_sends()) == (SendStatus.NOT_SENT, [])
 
     asyncio.run(cancel_send(SignallingClient(devnet.network_path, state_path)))
 

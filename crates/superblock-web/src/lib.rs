@@ -99,35 +99,45 @@ pub struct Client {
     storage: Option<Arc<WebStorage>>,
 }
 
+async fn wait_for_cancellation(cancellation: Promise) {
+    let _ = JsFuture::from(cancellation).await;
+}
+
+/// Returns the promise of a call that gives `None` if it is cancelled.
+fn start_call(call: BoxedLocal<Option<Result<JsValue, ClientError>>>) -> Promise {
+    future_to_promise(async {
+        catch_traps(call).await.unwrap_or(Ok(JsValue::UNDEFINED)).map_err(convert_error)
+    })
+}
+
 impl Client {
+    /// Runs `call` until `cancellation` settles. A write that has started then continues in the storage's queue.
     fn run_call<T: Serialize>(
         &self,
         cancellation: Promise,
         call: impl AsyncFnOnce(&Wallet<WebPlatform>) -> Result<T, ClientError> + 'static,
     ) -> Promise {
         let wallet = self.wallet.clone();
-        self.run_boxed_call(cancellation, Box::pin(async move { call(&wallet).await.map(convert_result) }))
+        let cancel = async {
+            wait_for_cancellation(cancellation).await;
+            None
+        };
+        start_call(Box::pin(or(async move { Some(call(&wallet).await.map(convert_result)) }, cancel)))
     }
 
-    /// Runs `call` on the current state, and settles once its writes have ended, also after a cancellation.
-    fn run_boxed_call(
+    /// Like [`Self::run_call`], for a call without a timeout, which does not read the storage itself.
+    fn run_offline_call<T: Serialize>(
         &self,
         cancellation: Promise,
-        call: BoxedLocal<Result<JsValue, ClientError>>,
+        call: impl AsyncFnOnce(&Wallet<WebPlatform>) -> Result<T, ClientError> + 'static,
     ) -> Promise {
         let storage = self.storage.clone();
-        future_to_promise(catch_traps(Box::pin(async move {
-            if let Some(storage) = storage.clone() {
+        self.run_call(cancellation, async move |wallet| {
+            if let Some(storage) = storage {
                 storage.refresh().await;
             }
-            let cancel = async { JsFuture::from(cancellation).await.ok().and(None) };
-            // A send is polled first, so that a cancellation stores its transaction.
-            let result = or(async { Some(call.await) }, cancel).await;
-            if let Some(storage) = storage {
-                storage.flush_writes().await;
-            }
-            result.unwrap_or(Ok(JsValue::UNDEFINED)).map_err(convert_error)
-        })))
+            call(wallet).await
+        })
     }
 }
 
@@ -169,7 +179,7 @@ impl Client {
         self.run_call(cancellation, async move |wallet| wallet.sync(convert_duration(timeout_ms)).await)
     }
 
-    /// See [`Wallet::send_with_options`].
+    /// See [`Wallet::send_until_cancelled`].
     pub fn send(
         &self,
         bytes: Vec<u8>,
@@ -178,9 +188,11 @@ impl Client {
         cancellation: Promise,
     ) -> Promise {
         let (timeout, options) = (convert_duration(timeout_ms), SendOptions { is_first_attempt });
-        self.run_call(cancellation, async move |wallet| {
-            wallet.send_with_options(&bytes, timeout, options).await
-        })
+        let (wallet, cancellation) = (self.wallet.clone(), wait_for_cancellation(cancellation));
+        start_call(Box::pin(async move {
+            let result = wallet.send_until_cancelled(&bytes, timeout, options, cancellation).await;
+            result.map(|report| report.map(convert_result)).transpose()
+        }))
     }
 
     /// See [`Wallet::confirm`].
@@ -192,32 +204,32 @@ impl Client {
     /// See [`Wallet::get_stored_tip`].
     #[wasm_bindgen(js_name = getStoredTip)]
     pub fn get_stored_tip(&self, cancellation: Promise) -> Promise {
-        self.run_call(cancellation, async |wallet| Ok(wallet.get_stored_tip()?.map(Fields)))
+        self.run_offline_call(cancellation, async |wallet| Ok(wallet.get_stored_tip()?.map(Fields)))
     }
 
     /// See [`Wallet::list_sends`].
     #[wasm_bindgen(js_name = listSends)]
     pub fn list_sends(&self, cancellation: Promise) -> Promise {
-        self.run_call(cancellation, async |wallet| wallet.list_sends())
+        self.run_offline_call(cancellation, async |wallet| wallet.list_sends())
     }
 
     /// See [`Wallet::withdraw_send`].
     #[wasm_bindgen(js_name = withdrawSend)]
     pub fn withdraw_send(&self, id: &str, cancellation: Promise) -> Result<Promise, JsValue> {
         let id = parse_hash("transactionId", id)?;
-        Ok(self.run_call(cancellation, async move |wallet| wallet.withdraw_send(id).await))
+        Ok(self.run_offline_call(cancellation, async move |wallet| wallet.withdraw_send(id).await))
     }
 
     /// See [`Wallet::resume_send`].
     #[wasm_bindgen(js_name = resumeSend)]
     pub fn resume_send(&self, bytes: Vec<u8>, cancellation: Promise) -> Promise {
-        self.run_call(cancellation, async move |wallet| wallet.resume_send(&bytes).await)
+        self.run_offline_call(cancellation, async move |wallet| wallet.resume_send(&bytes).await)
     }
 
     /// See [`Wallet::import_peer_list`].
     #[wasm_bindgen(js_name = importPeerList)]
     pub fn import_peer_list(&self, bytes: Vec<u8>, cancellation: Promise) -> Promise {
-        self.run_call(cancellation, async move |wallet| wallet.import_peer_list(&bytes).await)
+        self.run_offline_call(cancellation, async move |wallet| wallet.import_peer_list(&bytes).await)
     }
 
     /// See [`Wallet::notify_network_change`].

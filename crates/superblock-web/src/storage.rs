@@ -38,15 +38,17 @@ pub(crate) struct WebStorage {
     contents: Mutex<Contents>,
 }
 
-async fn await_operation(promise: Result<Promise, JsValue>) -> Result<JsValue, String> {
+/// After [`io::ErrorKind::TimedOut`], the operation can still take effect.
+async fn await_operation(promise: Result<Promise, JsValue>) -> io::Result<JsValue> {
     let operation = async { JsFuture::from(Promise::resolve(&JsValue::from(promise?))).await };
     let expire = async {
         for _ in 0..TIMEOUT_STEP_COUNT {
             sleep(TIMEOUT_STEP).await;
         }
-        Err(format!("the storage has not answered within {:?}", TIMEOUT_STEP * TIMEOUT_STEP_COUNT))
+        let message = format!("the storage has not answered within {:?}", TIMEOUT_STEP * TIMEOUT_STEP_COUNT);
+        Err(io::Error::new(io::ErrorKind::TimedOut, message))
     };
-    or(async { operation.await.map_err(describe_error) }, expire).await
+    or(async { operation.await.map_err(|error| io::Error::other(describe_error(error))) }, expire).await
 }
 
 impl WebStorage {
@@ -62,7 +64,7 @@ impl WebStorage {
     }
 
     async fn read_bytes(&self) {
-        let result = await_operation(self.host.load()).await;
+        let result = await_operation(self.host.load()).await.map_err(|cause| cause.to_string());
         self.lock_contents().bytes = result.and_then(|value| match value.dyn_ref::<Uint8Array>() {
             Some(bytes) => Ok(Some(bytes.to_vec())),
             None if value.is_null_or_undefined() => Ok(None),
@@ -88,14 +90,11 @@ impl WebStorage {
             let _ = end_sender.send(());
         })));
     }
-
-    /// Waits for the writes that have been started.
-    pub(crate) async fn flush_writes(&self) {
-        self.queue_task(async {}).await
-    }
 }
 
 impl Storage for WebStorage {
+    const IS_ASYNCHRONOUS: bool = true;
+
     fn get_path(&self) -> &Path {
         &self.name
     }
@@ -111,9 +110,7 @@ impl Storage for WebStorage {
     async fn compare_and_swap(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {
         let corrupt_bytes = self.lock_contents().corrupt_bytes.take();
         if let Some(corrupt_bytes) = corrupt_bytes {
-            await_operation(self.host.back_up_corruption(corrupt_bytes[..].into()))
-                .await
-                .map_err(io::Error::other)?;
+            await_operation(self.host.back_up_corruption(corrupt_bytes[..].into())).await?;
         }
         let swap = await_operation(self.host.compare_and_swap(expected.map(Into::into), bytes.into()));
         let result = swap.await.map(|is_stored| is_stored == JsValue::TRUE);
@@ -121,7 +118,7 @@ impl Storage for WebStorage {
             Ok(true) => self.lock_contents().bytes = Ok(Some(bytes.to_vec())),
             _ => self.read_bytes().await,
         }
-        result.map_err(io::Error::other)
+        result
     }
 
     fn back_up_corruption(&self, corrupt_bytes: &[u8]) -> io::Result<()> {

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { gzipSync } from "node:zlib";
-import { type Progress, type StateStorage, WalletClient, type WalletErrorCode } from "superblock";
+import { type CallOptions, type Progress, type StateStorage, WalletClient, type WalletErrorCode } from "superblock";
 import {
   BROKEN_ENTRIES,
   type DevnetNode,
@@ -26,12 +26,15 @@ class MemoryStorage implements StateStorage {
   readonly name = "test storage";
   bytes: Uint8Array | undefined;
   isFull = false;
+  /** Each swap waits for it. */
+  swapStart = Promise.resolve();
 
   async load() {
     return this.bytes;
   }
 
   async compareAndSwap(expected: Uint8Array | undefined, bytes: Uint8Array) {
+    await this.swapStart;
     if (this.isFull) {
       throw new Error("quota exceeded");
     }
@@ -129,16 +132,54 @@ test("an aborted send stores its transaction and closes its socket", async (cont
   const [storage, controller] = [new MemoryStorage(), new AbortController()];
   const client = await WalletClient.open(devnet.replaceEntries(entry.address), { storage });
   const send = client.send(Buffer.from("aborted"), { isFirstAttempt: true, signal: controller.signal });
-  await waitUntil("the client connects", entry.countSockets);
+  const repeat = client.send(Buffer.from("repeated"), { signal: controller.signal });
+  await waitUntil("the client connects", () => entry.countSockets() >= 2);
   controller.abort(new Error("cancelled by the test"));
-  await assert.rejects(send, /cancelled by the test/);
+  await assert.rejects(repeat, /cancelled by the test/);
+  assert.equal((await send).paymentStatus, "unknown", "W62");
   assert.notEqual(storage.bytes, undefined);
   const sends = await (await WalletClient.open(devnet.networkText, { storage })).listSends();
   assert.deepEqual(
     sends.map(({ status }) => status),
-    ["unknown"],
+    ["unknown", "unknown"],
   );
   await waitUntil("the socket closes", () => entry.countSockets() === 0, 5000);
+});
+
+test("a first attempt whose write outlasts a timeout or a signal permits no other payment", async () => {
+  const sendDuringStall = async (options: CallOptions) => {
+    let endStall!: () => void;
+    const storage = Object.assign(new MemoryStorage(), { swapStart: new Promise<void>((end) => (endStall = end)) });
+    const client = await WalletClient.open(devnet.networkText, { storage });
+    const result = await client.send(Buffer.from("slow"), { isFirstAttempt: true, ...options });
+    assert.equal(result.paymentStatus, "unknown", "W61");
+    endStall();
+    await waitUntil("the write ends", async () => (await client.listSends()).length === 1);
+    return /within 10s|timeout or cancellation/.exec(result.saveError ?? "")?.[0];
+  };
+  const causes = await Promise.all(
+    [{}, { timeoutMs: 5000 }, { signal: AbortSignal.timeout(100) }].map(sendDuringStall),
+  );
+  assert.deepEqual(causes, ["within 10s", "timeout or cancellation", "timeout or cancellation"]);
+});
+
+test("a send that another client withdraws before a connection is ready never leaves", async (context) => {
+  let isHolding = true;
+  const entry = await startEntry(entryNode, (socket) =>
+    forwardSocket(socket, entryNode, async (bytes) => {
+      await waitUntil("the test releases the reply", () => !isHolding);
+      return bytes;
+    }),
+  );
+  context.after(entry.stop);
+  const [networkText, storage] = [devnet.replaceEntries(entry.address), new MemoryStorage()];
+  const send = (await WalletClient.open(networkText, { storage })).send(Buffer.from("withdrawn"));
+  await waitUntil("the client connects", entry.countSockets);
+  const otherClient = await WalletClient.open(networkText, { storage });
+  await otherClient.withdrawSend((await otherClient.listSends())[0]!.id);
+  isHolding = false;
+  const { isWithdrawn, acceptedPeerCount } = await send;
+  assert.deepEqual([isWithdrawn, acceptedPeerCount], [true, 0], "W63");
 });
 
 test("a full storage fails a first attempt, and a sync reports it", async () => {

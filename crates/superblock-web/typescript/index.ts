@@ -31,7 +31,10 @@ export interface OpenOptions {
 export interface CallOptions {
   /** After this time, the result is undecided. The default is 45,000. */
   timeoutMs?: number;
-  /** Rejects the call with the signal's reason. A send that has started stores its transaction first. */
+  /**
+   * Rejects the call with the signal's reason. A send that has started stores its transaction first, and resolves
+   * instead if it is a first attempt or has a `saveError`.
+   */
   signal?: AbortSignal;
 }
 

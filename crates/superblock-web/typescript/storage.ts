@@ -4,7 +4,10 @@ export interface StateStorage {
   readonly name: string;
   /** Returns `undefined` if nothing is stored. */
   load(): Promise<Uint8Array | undefined>;
-  /** Stores `bytes` atomically and durably if the storage has `expected`, and returns whether it did. */
+  /**
+   * Stores `bytes` atomically and durably if the storage has `expected`, and returns whether it did. It may take any
+   * time, but must not settle while `bytes` can still become stored.
+   */
   compareAndSwap(expected: Uint8Array | undefined, bytes: Uint8Array): Promise<boolean>;
   /** Keeps a copy of a corrupt state, which the next swap replaces. */
   backUpCorruption(bytes: Uint8Array): Promise<void>;

@@ -32,7 +32,7 @@ const STORAGE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub enum UploadPermission {
     /// They are stored.
     Granted,
-    /// They are being stored.
+    /// They are being stored, or the state is being read.
     Pending,
     /// One is withdrawn, or could not be stored. The others are resent after their backoff.
     Denied,
@@ -143,7 +143,7 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
             // A reconnect repeats an open upload.
             _ => upload_time.is_some() && now >= self.permission_time + WITHDRAWAL_CHECK_INTERVAL,
         });
-        if is_due {
+        if is_due || self.permission == UploadPermission::Pending {
             (self.permission, self.permission_time) = ((self.request_permission)(&self.offer.ids), now);
         }
     }

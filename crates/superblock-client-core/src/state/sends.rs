@@ -53,6 +53,11 @@ impl Sends {
         self.withdrawn_ids.contains(&id)
     }
 
+    /// Returns whether `id` is stored or withdrawn.
+    pub fn has_record(&self, id: Hash) -> bool {
+        self.find_index(id).is_some() || self.is_withdrawn(id)
+    }
+
     /// Stores the transaction with `id` and `bytes`, and records an attempt, unless it is withdrawn. A failure changes
     /// nothing.
     pub fn begin_attempt(&mut self, id: Hash, bytes: &[u8], unix_time: u64) -> Result<(), CapacityError> {

@@ -6,8 +6,7 @@ use superblock_chain::BlockReference;
 use superblock_proof::Proof;
 
 use super::{
-    ClientError, Flag, PeerSummary, Phase, Platform, Progress, Session, Storage, SyncReport, VerifiedTip,
-    Wallet,
+    ClientError, Flag, PeerSummary, Phase, Platform, Progress, Session, SyncReport, VerifiedTip, Wallet,
     queries::Queries,
     state_cache::StateCache,
     sync_run::{CallContext, SyncRun},
@@ -107,9 +106,7 @@ impl<P: Platform> Wallet<P> {
     ) -> Result<AttemptResult<P>, ClientError> {
         let (start, mut progress) = (self.get_time(), Progress::default());
         self.report_progress(progress);
-        if let Some(store) = &self.store {
-            store.storage.clone().refresh().await;
-        }
+        self.refresh_state(deadline).await;
         state_cache.load_state(self.store.as_deref())?;
         let mut state = state_cache.state.clone();
         let list = self.get_list_rules().select_list(&state);

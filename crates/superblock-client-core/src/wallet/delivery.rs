@@ -120,8 +120,6 @@ impl<P: Platform> Wallet<P> {
             })
         });
         report.refusals = refusals.collect();
-        (report.asked_peer_count, report.accepted_peer_count) =
-            (offer.asked_peers.len(), offer.count_acceptances());
         report.network_failure = session
             .create_monitor()
             .diagnose_network(self.get_time().saturating_sub(start))

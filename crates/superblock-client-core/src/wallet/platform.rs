@@ -135,6 +135,9 @@ pub type DeadlineCheck = Arc<dyn Fn() -> io::Result<()> + Send + Sync>;
 /// One byte string that several processes share. Any of them can be suspended or killed at any time, so no call may
 /// wait for another process.
 pub trait Storage: Send + Sync + 'static {
+    /// Whether a call can stop waiting for an operation, which then continues without it.
+    const IS_ASYNCHRONOUS: bool = false;
+
     /// Names it in errors.
     fn get_path(&self) -> &Path;
 
@@ -148,7 +151,8 @@ pub trait Storage: Send + Sync + 'static {
     }
 
     /// Stores `bytes` atomically and durably if the storage has `expected`. Otherwise, and possibly during
-    /// another swap, it returns false and changes nothing. After an error, either version may be stored.
+    /// another swap, it returns false and changes nothing. After an error, either version may be stored. Only after
+    /// [`io::ErrorKind::TimedOut`] can `bytes` still become stored later.
     fn compare_and_swap(
         &self,
         expected: Option<&[u8]>,
@@ -165,8 +169,7 @@ pub trait Storage: Send + Sync + 'static {
         write: impl AsyncFnOnce() -> R + Send + 'static,
     ) -> Boxed<io::Result<R>>;
 
-    /// Like [`Self::run_write`], for a caller that cannot await. It blocks if the host can. Otherwise the driver must
-    /// await the write before it passes on the call's result.
+    /// Like [`Self::run_write`], for a caller that cannot await. It blocks if the host can.
     fn run_write_now(
         self: Arc<Self>,
         check_deadline: DeadlineCheck,

@@ -1,6 +1,6 @@
 //! Sending a transaction: when it is stored, and which status it gets. It needs no sync.
 
-use std::time::Duration;
+use std::{future::pending, io, time::Duration};
 
 use futures_lite::future::{or, zip};
 use superblock_chain::{Hash, Transaction};
@@ -39,8 +39,9 @@ impl<P: Platform> Wallet<P> {
     /// than half of that number accept it. Sending the same bytes again is safe.
     ///
     /// The transaction can be mined, and later calls resend it until it is confirmed or withdrawn. That also holds after
-    /// a cancellation, once the future has been polled: dropping it waits until the transaction is stored. Nothing
-    /// leaves before that, and a withdrawn transaction is neither stored nor transmitted.
+    /// a cancellation, once the future has been polled: dropping it waits until the transaction is stored, and if that
+    /// fails, the next result has `state_recovery`. Nothing leaves before it is stored, and a withdrawn transaction is
+    /// neither stored nor transmitted.
     ///
     /// Fails only if the transaction is empty or has more than 16 KiB.
     pub async fn send(&self, bytes: &[u8], timeout: Duration) -> Result<SendReport, ClientError> {
@@ -48,54 +49,118 @@ impl<P: Platform> Wallet<P> {
     }
 
     /// Like [`Self::send`]. A first attempt also fails if it cannot be stored. After that error, as after
-    /// [`SendStatus::NotSent`], the transaction has not left, and no call will transmit it.
+    /// [`SendStatus::NotSent`], the transaction has not left, and no call will transmit it. That does not hold for a
+    /// dropped future, as after `tokio::time::timeout`.
     pub async fn send_with_options(
         &self,
         bytes: &[u8],
         timeout: Duration,
+        options: SendOptions,
+    ) -> Result<SendReport, ClientError> {
+        let deadline = self.get_time().saturating_add(timeout);
+        let mut guard = CancellationGuard(Some(|| self.store_abandoned_send(bytes, deadline)));
+        let result = self.send_until_cancelled(bytes, timeout, options, pending()).await;
+        guard.0 = None;
+        Ok(result?.expect("a pending future cancels no send"))
+    }
+
+    /// Like [`Self::send_with_options`], for the bindings. Once `cancellation` completes, it transmits nothing more, and
+    /// stores the transaction. It then returns `None`, unless the app needs the result: an exception would hide a
+    /// `save_error`, and after a first attempt it would seem to permit another payment.
+    #[doc(hidden)]
+    pub async fn send_until_cancelled(
+        &self,
+        bytes: &[u8],
+        timeout: Duration,
+        options: SendOptions,
+        cancellation: impl Future<Output = ()>,
+    ) -> Result<Option<SendReport>, ClientError> {
+        let (start, cancelled) = (self.get_time(), Flag::default());
+        let send = self.store_and_deliver(bytes, start, timeout, options, &cancelled);
+        let mut report = cancelled.set_on_event(cancellation, send).await?;
+        if cancelled.is_set() && !options.is_first_attempt && report.save_error.is_none() {
+            return Ok(None);
+        }
+        report.state_recovery =
+            self.update_notices(start.saturating_add(timeout), |ledger| ledger.state_recovery.take());
+        report.retry_after = (report.accepted_peer_count == 0 && !report.is_withdrawn)
+            .then(|| report.retry_after.unwrap_or_else(draw_retry_delay));
+        report.elapsed = self.get_time().saturating_sub(start);
+        Ok(Some(report))
+    }
+
+    /// Stores the transaction with `bytes` of a send whose result the app does not get. If that fails, the next result
+    /// has `state_recovery`. `deadline` is a clock reading.
+    #[doc(hidden)]
+    pub fn store_abandoned_send(&self, bytes: &[u8], deadline: Duration) {
+        let transaction = Transaction(bytes.to_vec());
+        let (id, unix_time) = (transaction.compute_id(), self.get_unix_time());
+        if transaction.check_size().is_ok() && !self.stage_update(|ledger| ledger.sends.has_record(id)) {
+            self.update_sends_now(deadline, move |sends| sends.begin_attempt(id, &transaction.0, unix_time));
+        }
+        self.update_notices(deadline, |ledger| {
+            if !ledger.sends.has_record(id) {
+                ledger.state_recovery = Some(format!("the cancelled send {id} could not be stored"));
+            }
+        });
+    }
+
+    /// Runs a send that began at the clock reading `start`. The report lacks its notice and its durations.
+    async fn store_and_deliver(
+        &self,
+        bytes: &[u8],
+        start: Duration,
+        timeout: Duration,
         SendOptions { is_first_attempt }: SendOptions,
+        cancelled: &Flag,
     ) -> Result<SendReport, ClientError> {
         let transaction = Transaction(bytes.to_vec());
         transaction.check_size().map_err(ClientError::Transaction)?;
-        let (id, start) = (transaction.compute_id(), self.get_time());
-        let (deadline, unix_time, bytes) =
-            (start.saturating_add(timeout), self.get_unix_time(), bytes.to_vec());
+        let (id, deadline) = (transaction.compute_id(), start.saturating_add(timeout));
+        let (unix_time, bytes) = (self.get_unix_time(), bytes.to_vec());
         let store = move |sends: &mut Sends| Ok(sends.begin_attempt(id, &bytes, unix_time)?);
         let (mut offer, mut report) = (Offer::new(vec![transaction], false), SendReport::new(id));
-        // `None` if no write was attempted.
-        let write_result = if is_first_attempt {
-            // A transaction that is `NotSent` is never in the state, so no other process and no backup can resend it.
-            let mut guard = CancellationGuard(Some(|| self.update_sends_now(deadline, store.clone())));
-            let [write_request, write_end, delivery_end] = [(); 3].map(|()| Flag::default());
-            let request_permission = |ids: &[Hash]| {
-                write_request.set();
-                if write_end.is_set() { self.check_upload(ids) } else { UploadPermission::Pending }
-            };
-            let delivery = async {
-                self.deliver_offer(&mut offer, &request_permission, &mut report, start, timeout).await;
-                delivery_end.set();
-                offer.is_transmitted
-            };
-            let write = async {
-                or(write_request.wait_until_set(), delivery_end.wait_until_set()).await;
-                guard.0 = None;
-                write_request.is_set().then_some(())?;
-                let result = self.update_sends(deadline, store.clone()).await.flatten();
-                write_end.set();
-                Some(result)
-            };
-            match zip(delivery, write).await {
-                (false, Some(Err(error))) if self.is_absent(id) => return Err(error),
-                (_, write_result) => write_result,
-            }
-        } else {
-            let write_result = self.update_sends(deadline, store).await.flatten();
-            if self.stage_update(|ledger| ledger.sends.find_send(id).is_some()) {
-                self.deliver_offer(&mut offer, &|ids| self.check_upload(ids), &mut report, start, timeout)
-                    .await;
-            }
-            Some(write_result)
+        let [write_request, write_end, delivery_end] = [(); 3].map(|()| Flag::default());
+        let check_upload = self.create_upload_check();
+        let request_permission = |ids: &[Hash]| {
+            write_request.set();
+            if write_end.is_set() { check_upload(ids) } else { UploadPermission::Pending }
         };
+        let delivery = async {
+            if is_first_attempt {
+                self.refresh_state(deadline).await;
+            } else {
+                write_request.set();
+                write_end.wait_until_set().await;
+            }
+            if is_first_attempt || self.stage_update(|ledger| ledger.sends.find_send(id).is_some()) {
+                self.deliver_offer(&mut offer, &request_permission, &mut report, start, timeout).await;
+            }
+        };
+        let cancellable_delivery = async {
+            or(cancelled.wait_until_set(), delivery).await;
+            delivery_end.set();
+        };
+        // A transaction that is `NotSent` is never in the state, so no other process and no backup can resend it.
+        let write = async {
+            or(write_request.wait_until_set(), delivery_end.wait_until_set()).await;
+            (write_request.is_set() || cancelled.is_set()).then_some(())?;
+            let write = self.update_sends(deadline, store);
+            let result = self.wait_for_storage(cancelled.wait_until_set(), write).await.flatten();
+            write_end.set();
+            Some(result)
+        };
+        // `None` if no write was attempted.
+        let write_result = match zip(cancellable_delivery, write).await.1 {
+            Some(Err(error))
+                if is_first_attempt && !offer.is_transmitted && self.stays_absent(id, &error) =>
+            {
+                return Err(error);
+            }
+            write_result => write_result,
+        };
+        (report.asked_peer_count, report.accepted_peer_count) =
+            (offer.asked_peers.len(), offer.count_acceptances());
         let is_accepted = report.accepted_peer_count > 0;
         report.status = self.stage_update(|ledger| {
             report.is_withdrawn = ledger.sends.is_withdrawn(id);
@@ -109,20 +174,19 @@ impl<P: Platform> Wallet<P> {
                 None => SendStatus::Unknown,
             }
         });
-        if let Some(write_result) = write_result {
-            let final_result = self.update_sends(deadline, |_| ()).await;
-            report.save_error = write_result.and(final_result).err().map(|error| error.to_string());
-        }
-        report.state_recovery = self.update_notices(deadline, |ledger| ledger.state_recovery.take());
-        report.retry_after = (!is_accepted && !report.is_withdrawn)
-            .then(|| report.retry_after.unwrap_or_else(draw_retry_delay));
-        report.elapsed = self.get_time().saturating_sub(start);
+        let save_result = match write_result {
+            Some(Ok(())) => {
+                self.wait_for_storage(cancelled.wait_until_set(), self.update_sends(deadline, |_| ())).await
+            }
+            write_result => write_result.unwrap_or(Ok(())),
+        };
+        report.save_error = save_result.err().map(|error| error.to_string());
         Ok(report)
     }
 
-    /// Returns whether the state is readable and has no record of `id`. A write that fails can have taken effect.
-    fn is_absent(&self, id: Hash) -> bool {
-        self.read_ledger()
-            .is_ok_and(|mut ledger| ledger.sends.find_send(id).is_none() && !ledger.sends.is_withdrawn(id))
+    /// Returns whether the write of `id` that has failed with `error` has had no effect, and can have none later.
+    fn stays_absent(&self, id: Hash, error: &ClientError) -> bool {
+        !matches!(error, ClientError::StateAccess { cause, .. } if cause.kind() == io::ErrorKind::TimedOut)
+            && self.read_ledger().is_ok_and(|ledger| !ledger.sends.has_record(id))
     }
 }

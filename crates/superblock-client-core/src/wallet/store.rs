@@ -75,7 +75,7 @@ impl<S: Storage> Store<S> {
         lock_mutex(memory)
     }
 
-    fn create_access_error(&self, cause: io::Error) -> ClientError {
+    pub(crate) fn create_access_error(&self, cause: io::Error) -> ClientError {
         ClientError::StateAccess { path: self.storage.get_path().to_owned(), cause }
     }
 

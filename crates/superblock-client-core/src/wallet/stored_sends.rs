@@ -1,10 +1,14 @@
 //! Tracks the stored sends. Every call that syncs, but `check_blocks`, checks them, and resends those that are due.
 
-use std::time::Duration;
+use std::{
+    sync::{Mutex, PoisonError},
+    task::{Context, Waker},
+    time::Duration,
+};
 
 use superblock_chain::{Hash, Transaction};
 
-use super::{ClientError, Platform, StoredTip, Wallet, queries::Queries};
+use super::{ClientError, Platform, Storage, StoredTip, Wallet, queries::Queries};
 use crate::{
     query::{OfferRun, QueryPeers, SendCheck, Suspended, UploadPermission},
     state::{Sends, SentPayment},
@@ -45,11 +49,25 @@ impl<P: Platform> Wallet<P> {
         Ok(self.update_sends(Duration::MAX, resume).await??)
     }
 
-    /// A transaction is missing after a withdrawal, and after a failure to store it.
-    pub(super) fn check_upload(&self, ids: &[Hash]) -> UploadPermission {
-        let stored_count = self
-            .stage_update(|ledger| ledger.sends.iter().filter(|send| ids.contains(&send.payment.id)).count());
-        if stored_count < ids.len() { UploadPermission::Denied } else { UploadPermission::Granted }
+    /// Returns the permission check of one offer. Each answer but `Pending` rests on a read of the storage that began
+    /// after the previous answer, because another process can withdraw a transaction at any time.
+    pub(super) fn create_upload_check(&self) -> impl Fn(&[Hash]) -> UploadPermission {
+        let running_refresh = Mutex::new(None);
+        move |ids| {
+            if let Some(store) = &self.store {
+                let mut running_refresh = running_refresh.lock().unwrap_or_else(PoisonError::into_inner);
+                let refresh = running_refresh.get_or_insert_with(|| store.storage.clone().refresh());
+                if refresh.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+                    return UploadPermission::Pending;
+                }
+                *running_refresh = None;
+            }
+            // A transaction is missing after a withdrawal, and after a failure to store it.
+            let stored_count = self.stage_update(|ledger| {
+                ledger.sends.iter().filter(|send| ids.contains(&send.payment.id)).count()
+            });
+            if stored_count < ids.len() { UploadPermission::Denied } else { UploadPermission::Granted }
+        }
     }
 
     pub(super) fn has_due_resend(&self) -> bool {
@@ -72,7 +90,7 @@ impl<P: Platform> Queries<'_, P> {
         {
             // A process that is killed during the offer keeps its backoffs.
             let _ = client.update_sends(self.deadline, |_| ()).await;
-            self.run_handler(&mut OfferRun::new(&mut offer, peers, |ids| client.check_upload(ids))).await?;
+            self.run_handler(&mut OfferRun::new(&mut offer, peers, client.create_upload_check())).await?;
             client.stage_update(|ledger| check.record_acceptances(ledger, &offer));
         }
         Ok(())

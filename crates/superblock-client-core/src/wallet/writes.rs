@@ -6,11 +6,15 @@ use std::{
     time::Duration,
 };
 
-use super::{ClientError, DeadlineCheck, Platform, Wallet, state_cache::StateCache};
+use futures_lite::future::or;
+
+use super::{ClientError, DeadlineCheck, Platform, Storage, Wallet, state_cache::StateCache};
 use crate::state::{SendLedger, Sends};
 
 /// A call with a strict timeout waits at least so long for other writers.
 const MINIMUM_WRITE_WAIT: Duration = Duration::from_millis(250);
+/// A call waits so long for an asynchronous storage after its timeout or cancellation, so that it normally still saves.
+const STORAGE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 impl<P: Platform> Wallet<P> {
     /// Fails while the state file is corrupt.
@@ -42,22 +46,44 @@ impl<P: Platform> Wallet<P> {
         })
     }
 
+    /// Returns the result of `operation`. With an asynchronous storage, it fails with [`io::ErrorKind::TimedOut`] once
+    /// [`STORAGE_GRACE_PERIOD`] has passed since `call_end`, and `operation` can still take effect.
+    pub(super) async fn wait_for_storage<R>(
+        &self,
+        call_end: impl Future<Output = ()>,
+        operation: impl Future<Output = Result<R, ClientError>>,
+    ) -> Result<R, ClientError> {
+        let Some(store) = self.store.as_ref().filter(|_| P::Storage::IS_ASYNCHRONOUS) else {
+            return operation.await;
+        };
+        let expiry = async {
+            call_end.await;
+            self.platform.sleep(STORAGE_GRACE_PERIOD).await;
+            let message = "the storage has not answered before the call's timeout or cancellation";
+            Err(store.create_access_error(io::Error::new(io::ErrorKind::TimedOut, message)))
+        };
+        or(operation, expiry).await
+    }
+
+    /// Reads what other processes have stored, unless the clock reaches `deadline` first.
+    pub(super) async fn refresh_state(&self, deadline: Duration) {
+        if let Some(store) = &self.store {
+            or(store.storage.clone().refresh(), self.sleep_until(deadline)).await;
+        }
+    }
+
     /// Applies `update` atomically and durably, even if the call is cancelled. It does not wait for a running call.
     pub(super) async fn update_sends<R: Send + 'static>(
         &self,
         deadline: Duration,
         update: impl Fn(&mut Sends) -> R + Send + 'static,
     ) -> Result<R, ClientError> {
-        match &self.store {
-            Some(store) => {
-                store
-                    .run_write(self.create_deadline_check(deadline), move |_, ledger| {
-                        update(&mut ledger.sends)
-                    })
-                    .await
-            }
-            None => Ok(self.stage_update(|ledger| update(&mut ledger.sends))),
-        }
+        let Some(store) = &self.store else {
+            return Ok(self.stage_update(|ledger| update(&mut ledger.sends)));
+        };
+        let write =
+            store.run_write(self.create_deadline_check(deadline), move |_, ledger| update(&mut ledger.sends));
+        self.wait_for_storage(self.sleep_until(deadline), write).await
     }
 
     /// Like [`Self::update_sends`], for a caller that cannot await, and ignores errors.
@@ -89,6 +115,7 @@ impl<P: Platform> Wallet<P> {
         };
         let (state, base) = (state_cache.state.clone(), state_cache.file_state.clone().unwrap_or_default());
         let write = store.save_state(state, base, self.create_deadline_check(deadline));
+        let write = self.wait_for_storage(self.sleep_until(deadline), write);
         state_cache.state = write.await.map_err(|error| error.to_string())?;
         state_cache.file_state = Some(state_cache.state.clone());
         Ok(())

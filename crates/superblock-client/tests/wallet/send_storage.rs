@@ -510,3 +510,42 @@ async fn withdrawal_ends_an_upload_before_its_reconnect() {
     });
     assert_eq!((report.unwrap().status, count_offers()), (Unknown, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn cancellation_returns_the_result_of_a_first_attempt_and_of_an_unstored_send() {
+    for (is_first_attempt, is_writable) in [(true, true), (true, false), (false, true), (false, false)] {
+        for milliseconds in (0..300).step_by(50) {
+            let network = TestNetwork::new(8);
+            network.set_round_trip(Duration::from_millis(100));
+            if !is_writable {
+                network.set_state_writable(false);
+            }
+            let (client, options) = (network.open_client(), SendOptions { is_first_attempt });
+            let cancellation = sleep(Duration::from_millis(milliseconds));
+            let result = client.send_until_cancelled(PAYMENT, TIMEOUT, options, cancellation).await;
+            let outcome =
+                result.ok().map(|report| report.map(|sent| (sent.status, sent.save_error.is_some())));
+            let expected = match (is_first_attempt, is_writable) {
+                (true, true) => Some(Some((Unknown, false))),
+                (true, false) => None,
+                (false, true) => Some(None),
+                (false, false) => Some(Some((Unknown, true))),
+            };
+            assert_eq!(outcome, expected, "W62, after {milliseconds} ms");
+            assert_eq!(network.open_client().list_sends().unwrap().len(), usize::from(is_writable));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_send_that_cannot_be_stored_is_reported_by_the_next_result() {
+    let network = TestNetwork::new(8);
+    network.set_round_trip(Duration::from_millis(100));
+    let client = network.open_client();
+    network.set_state_writable(false);
+    assert!(send_first_attempt(&client, PAYMENT, TIMEOUT).now_or_never().is_none());
+    network.set_state_writable(true);
+    let state_recovery = client.sync(TIMEOUT).await.unwrap().state_recovery.expect("W64");
+    assert!(state_recovery.contains(&compute_transaction_id(PAYMENT).to_string()), "{state_recovery}");
+    expect_verified(&client).await;
+}

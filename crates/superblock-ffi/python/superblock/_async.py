@@ -37,12 +37,17 @@ class AsyncWalletClient:
     async def send(
         self, transaction: bytes, timeout_ms: int = DEFAULT_TIMEOUT_MS, is_first_attempt: bool = False
     ) -> SendResult:
-        """Stores `transaction` and sends it to several peers. Only with `is_first_attempt` can it be `NOT_SENT`."""
+        """Stores `transaction` and sends it to several peers. Only with `is_first_attempt` can it be `NOT_SENT`.
+
+        A cancelled first attempt returns its result, and so does a cancelled send with `save_error`. The task is then
+        cancelled at its next `await`.
+        """
         return await run_async(
             lambda cancellation: self.client.send(transaction, timeout_ms, cancellation, is_first_attempt),
             partial(self.client.restore_send, transaction),
             # An error would permit another payment.
             lambda: self.client.send(transaction, 0, None, is_first_attempt),
+            lambda outcome: is_first_attempt or not (outcome.exception() or outcome.result().save_error is None),
         )
 
     async def list_sends(self) -> list[SentPayment]:

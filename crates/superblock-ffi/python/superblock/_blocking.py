@@ -55,19 +55,23 @@ class WalletClient(generated.WalletClient):
         is_first_attempt: bool = False,
     ) -> SendResult:
         send_transaction: Callable[..., SendResult] = partial(super().send, transaction)
-        has_started = False
+        may_be_stored = False
 
         def run_send(child: Cancellation) -> SendResult:
-            nonlocal has_started
-            has_started = True
-            return send_transaction(timeout_ms, child, is_first_attempt)
+            nonlocal may_be_stored
+            may_be_stored = True
+            try:
+                return send_transaction(timeout_ms, child, is_first_attempt)
+            except WalletError.StateFile:
+                may_be_stored = False
+                raise
 
         try:
             return run_interruptibly(run_send, cancellation, lambda result: self.restore_send(transaction, result))
         except BaseException as error:
-            # An interrupted send must be stored, also if the call had not started.
-            # An `Exception` before the start is a failure, which must store nothing.
-            if not (has_started or isinstance(error, Exception)):
+            # An interrupted send must be stored, also if the call had not started or its error is discarded.
+            # An `Exception` is then a failure, which must store nothing.
+            if not (may_be_stored or isinstance(error, Exception)):
                 with suppress(WalletError):
                     self.restore_send(transaction, send_transaction(0))
             raise

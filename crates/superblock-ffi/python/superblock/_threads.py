@@ -7,7 +7,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from ._errors import WalletError
 from .superblock import Cancellation, disable_progress_listeners
@@ -89,14 +89,30 @@ def run_interruptibly(
         raise
 
 
+def defer_cancellation() -> None:
+    """Cancels the current task again at its next `await`, unless a timeout that it leaves first revokes the request."""
+    task: Any = asyncio.current_task()
+
+    def repeat_request() -> None:
+        # Python 3.10 does not count the requests.
+        if not hasattr(task, "uncancel"):
+            task.cancel()
+        elif task.cancelling() > 0 and task.cancel():
+            task.uncancel()
+
+    asyncio.get_running_loop().call_soon(repeat_request)
+
+
 async def run_async(
     call: Callable[[Cancellation], Result],
     undo: Callable[[Result], None] | None = None,
     offline_call: Callable[[], Result] | None = None,
+    overrides_cancellation: Callable[[Future[Result]], bool] = lambda _: False,
 ) -> Result:
     """Returns the result of `call`. Cancelling the task cancels it, and waits until it has ended.
 
     `undo` gets a result that the cancellation discards. If no thread can start, `offline_call` blocks the event loop.
+    If `overrides_cancellation` accepts the outcome of a cancelled call, the task gets it, and is cancelled afterwards.
     """
     cancellation, undoable = Cancellation(), UndoableCall(call, undo)
     if not (thread_future := start_thread(partial(undoable.run_call, cancellation))):
@@ -105,17 +121,22 @@ async def run_async(
         raise WalletError.System("cannot start a thread for the call")
     future = asyncio.wrap_future(thread_future)
     try:
-        # If `future` were cancelled, a call whose thread has not started would never run, and store no send.
-        await asyncio.wait([future])
-        return future.result()
-    except BaseException as error:
-        cancellation.cancel()
-        undoable.discard_result()
-        if isinstance(error, asyncio.CancelledError):
+        try:
+            # If `future` were cancelled, a call whose thread has not started would never run, and store no send.
+            await asyncio.wait([future])
+        except asyncio.CancelledError:
+            cancellation.cancel()
             completion = asyncio.gather(future, return_exceptions=True)
             while not completion.done():
                 with suppress(asyncio.CancelledError):
                     await asyncio.shield(completion)
+            if not overrides_cancellation(thread_future):
+                raise
+            defer_cancellation()
+        return future.result()
+    except BaseException:
+        cancellation.cancel()
+        undoable.discard_result()
         raise
 
 

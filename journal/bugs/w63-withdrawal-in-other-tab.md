@@ -1,0 +1,14 @@
+# W63: a tab transmits a send that another tab has withdrawn
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** A send waits for an entry, and another tab withdraws it. When the entry returns, the transaction leaves for the first time, and is mined.
+
+**Cause.** The check before an upload read the tab's copy of the state, which only the start of a call and a write refreshed.
+
+**Fix.** Each check of a send or a resend starts a read of the storage, and the upload waits for it.
+An offer now also repeats a pending check when no connection is ready. Before, one whose connections all failed during the write stayed pending until its timeout.
+
+**Test.** `a send that another client withdraws before a connection is ready never leaves` in `node.test.ts`.
+
+**Cost.** In JavaScript, one read of the storage and one timer before each upload.

@@ -1,0 +1,14 @@
+# W64: a send that is cancelled on a full disk is lost silently
+
+Found by a model that tested the wallet and wrote none of it.
+
+**Symptom.** The call raises only `Cancelled`, which says that the send is stored. It is never sent.
+
+**Cause.** The write ran in a destructor, which discarded its error.
+
+**Fix.** In the bindings the call now ends normally ([W62](w62-cancellation-permits-second-payment.md)): a first attempt fails with the state's error, and any other send returns `save_error`.
+A dropped future or Ctrl-C has no result, so the next one gets `state_recovery` with the transaction's id.
+
+**Tests.** `dropped_send_that_cannot_be_stored_is_reported_by_the_next_result`, `test_cancelled_send_that_cannot_be_stored_says_so`.
+
+**Cost.** None. While the disk stays full, that `state_recovery` exists only in the client's memory.
