@@ -1,9 +1,6 @@
 //! The recent history of the monitor's own chain, with which it compares claims.
 
-use std::{
-    collections::{HashMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use superblock_chain::{Consensus, Work};
 use superblock_proof::Prover;
@@ -12,10 +9,12 @@ use superblock_wire::{
     message::{ShortHash, list_named_ancestors, shorten_hash},
 };
 
-/// How long a block is remembered after it has left the last k. A complaint is about half as old at most.
+/// How long a tip is remembered after the next one has replaced it. A complaint is about half as old at most.
 const MEMORY_DURATION: Duration = Duration::from_secs(60);
 /// The time that a block may take from the monitor to an honest peer.
 const PROPAGATION_DELAY: Duration = Duration::from_secs(1);
+/// How long a peer may lack a new block after it has claimed the monitor's tip.
+pub(super) const LAG_TOLERANCE: Duration = Duration::from_secs(3);
 
 /// A block's height and hash.
 pub(super) type NamedBlock = (u64, ShortHash);
@@ -41,77 +40,101 @@ pub(super) enum Position {
     Distant,
 }
 
+/// A tip that the monitor has had.
+struct RecentTip {
+    /// When it became the tip.
+    start_time: Duration,
+    height: u64,
+    work: Work,
+    /// Its last k + 1 blocks, the oldest first.
+    suffix: Vec<NamedBlock>,
+}
+
+impl RecentTip {
+    fn contains_block(&self, block: &NamedBlock) -> bool {
+        self.suffix.binary_search(block).is_ok()
+    }
+}
+
 pub(super) struct RecentChain {
     consensus: Consensus,
-    /// The last k + 1 blocks of the tip, the oldest first.
-    suffix: Vec<NamedBlock>,
-    /// The blocks of earlier suffixes, each with the last time at which it was in one.
-    earlier_blocks: HashMap<NamedBlock, Duration>,
-    /// The work of each tip, with the time at which it became the tip.
-    works: VecDeque<(Duration, Work)>,
+    /// The oldest first. It is never empty.
+    tips: VecDeque<RecentTip>,
     /// When the tip last moved by over k blocks. The blocks in between are unknown.
     jump_time: Duration,
 }
 
 impl RecentChain {
     pub fn new(prover: &Prover, now: Duration) -> Self {
-        let mut chain = Self {
-            consensus: prover.view().consensus().clone(),
-            suffix: Vec::new(),
-            earlier_blocks: HashMap::new(),
-            works: VecDeque::new(),
-            jump_time: now,
-        };
+        let mut chain =
+            Self { consensus: prover.view().consensus().clone(), tips: VecDeque::new(), jump_time: now };
         chain.update_tip(prover, now);
         chain
     }
 
     /// Returns whether the tip has moved by over k blocks.
     pub fn update_tip(&mut self, prover: &Prover, now: Duration) -> bool {
-        let tip = prover.tip();
-        if self.suffix.last() == Some(&(tip.height, shorten_hash(&tip.hash))) {
+        let (tip, previous) = (prover.tip(), self.tips.back());
+        if previous.and_then(|own| own.suffix.last()) == Some(&(tip.height, shorten_hash(&tip.hash))) {
             return false;
         }
         let stable_height = self.consensus.get_stable_height(tip.height);
         let headers = prover.proof().headers().iter().filter(|entry| entry.header.height >= stable_height);
-        let suffix = headers.map(|entry| (entry.header.height, shorten_hash(&entry.hash))).collect();
-        let previous_suffix = std::mem::replace(&mut self.suffix, suffix);
-        let has_jumped = !previous_suffix.iter().any(|block| self.suffix.contains(block));
+        let suffix = Vec::from_iter(headers.map(|entry| (entry.header.height, shorten_hash(&entry.hash))));
+        let has_jumped = previous.is_none_or(|own| !suffix.iter().any(|block| own.contains_block(block)));
         if has_jumped {
             self.jump_time = now;
         }
-        self.earlier_blocks.retain(|_, time| now < *time + MEMORY_DURATION);
-        self.earlier_blocks.extend(previous_suffix.into_iter().map(|block| (block, now)));
-        while self.works.get(1).is_some_and(|(time, _)| now >= *time + MEMORY_DURATION) {
-            self.works.pop_front();
+        while self.tips.get(1).is_some_and(|next| now >= next.start_time + MEMORY_DURATION) {
+            self.tips.pop_front();
         }
-        self.works.push_back((now, tip.work));
+        self.tips.push_back(RecentTip { start_time: now, height: tip.height, work: tip.work, suffix });
         has_jumped
     }
 
     pub fn get_work(&self) -> Work {
-        self.works.back().map_or(0, |(_, work)| *work)
+        self.tips.back().map_or(0, |tip| tip.work)
     }
 
-    /// Returns 0 for a `time` before the oldest remembered tip.
+    /// Returns the index of the tip at `time`, or `None` for a time before the oldest remembered one.
+    fn find_tip_index(&self, time: Duration) -> Option<usize> {
+        self.tips.partition_point(|tip| tip.start_time <= time).checked_sub(1)
+    }
+
     fn get_work_at(&self, time: Duration) -> Work {
-        let count = self.works.partition_point(|(start_time, _)| *start_time <= time);
-        count.checked_sub(1).map_or(0, |index| self.works[index].1)
+        self.find_tip_index(time).map_or(0, |index| self.tips[index].work)
+    }
+
+    /// Returns the tip at `time` and all later ones, the newest first.
+    fn list_tips_since(&self, time: Duration) -> impl Iterator<Item = &RecentTip> {
+        self.tips.range(self.find_tip_index(time).unwrap_or(0)..).rev()
     }
 
     /// Returns whether the monitor has validated `block` lately.
     pub fn contains_block(&self, block: &NamedBlock) -> bool {
-        self.suffix.contains(block) || self.earlier_blocks.contains_key(block)
+        self.tips.iter().rev().any(|tip| tip.contains_block(block))
+    }
+
+    /// Returns whether a claim that was signed after `due_time` needs no audit by a wallet.
+    ///
+    /// A wallet's winner can be newer than any of the monitor's tips. So a tip that the monitor has not validated must stay near
+    /// after k / 3 further blocks, as an honest fork of that depth does by its higher aligned ancestor.
+    fn is_near(&self, claim: &Claim, details: &ClaimDetails, due_time: Duration) -> bool {
+        let (own_block, ancestors) = (name_tip(claim), list_named_ancestors(&self.consensus, claim, details));
+        let names_recent_block = |tip: &RecentTip| {
+            let height = tip.height + self.consensus.suffix_length() / 3;
+            let heights = self.consensus.get_stable_height(height)..=height;
+            ancestors.iter().any(|block| heights.contains(&block.0) && tip.contains_block(block))
+        };
+        self.list_tips_since(due_time.saturating_sub(LAG_TOLERANCE)).any(|tip| tip.contains_block(&own_block))
+            || self.list_tips_since(due_time).any(names_recent_block)
     }
 
     /// Compares a claim that was signed after `earliest_time` with the chain of that time and of all later ones.
     pub fn locate_claim(&self, claim: &Claim, details: &ClaimDetails, earliest_time: Duration) -> Position {
         let (work, due_time) = (claim.tip.header.work, earliest_time.saturating_sub(PROPAGATION_DELAY));
-        let mut blocks =
-            list_named_ancestors(&self.consensus, claim, details).into_iter().chain([name_tip(claim)]);
-        let is_near = blocks.any(|block| self.contains_block(&block));
         let is_late = work < self.get_work_at(due_time);
-        match is_near {
+        match self.is_near(claim, details, due_time) {
             _ if work > self.get_work() => Position::Ahead,
             true if work > self.get_work_at(earliest_time) && !self.contains_block(&name_tip(claim)) => {
                 Position::Overtaken

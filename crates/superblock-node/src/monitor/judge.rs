@@ -19,7 +19,7 @@ use superblock_wire::{
 };
 
 use super::{
-    chain::{NamedBlock, Position, RecentChain, name_tip},
+    chain::{LAG_TOLERANCE, NamedBlock, Position, RecentChain, name_tip},
     marks::{Cause, Mark, MarkHistory, Severity, Status},
 };
 
@@ -40,8 +40,6 @@ const FAULTY_PERIOD: Duration = Duration::from_secs(3600);
 const ORPHANING_PERIOD: Duration = Duration::from_secs(600);
 /// The network is overloaded if most peers have left a probe unanswered within this time, even if never at once.
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(60);
-/// How long a peer may lack a new block after it has claimed the monitor's tip.
-const LAG_TOLERANCE: Duration = Duration::from_secs(3);
 /// The monitor hears a peer for this long after any signed claim.
 const HEARING_DURATION: Duration = Duration::from_secs(3);
 /// The time for which the monitor judges before it first attests.

@@ -677,3 +677,48 @@ fn audit_that_fails_after_a_reorg_adds_nothing() {
     simulation.judge.record_audit(&get_key(0), false, simulation.now);
     assert_eq!(simulation.get_mark(), None);
 }
+
+/// Returns the claim of an invented tip with the work of the block at `height`. It names only the honest block `depth` deep.
+fn claim_invented_tip(height: usize, depth: usize) -> Option<Answer> {
+    let Answer(mut claim, mut details, _) = claim_tip(&PROVERS[height])?;
+    let parent = PROVERS[height - depth].tip();
+    (claim.tip.header.height, claim.tip.header.nonce) = (parent.height + 1, claim.tip.header.nonce + 1);
+    (claim.ancestors, details.parents) = Default::default();
+    details.parents[0] = superblock_wire::message::shorten_hash(&parent.hash);
+    Some(Answer(claim, details, Vec::new()))
+}
+
+#[test]
+fn invented_tip_is_marked_unless_it_is_near_for_every_wallet() {
+    let suffix_length = PROVERS[0].view().consensus().suffix_length() as usize;
+    // One more block makes the block k deep too old for a wallet.
+    for (depth, expected) in [(suffix_length + 1, true), (suffix_length, true), (suffix_length / 2, false)] {
+        for is_probed in [true, false] {
+            let mut simulation = Simulation::start(0);
+            simulation.height += 1;
+            simulation.run(8, 0, &answer_honestly);
+            match is_probed {
+                true => drop(simulation.run(5, 1, &|request| claim_invented_tip(request.height, depth))),
+                false => simulation.complain(claim_invented_tip(simulation.height, depth), 20 * STEP),
+            }
+            let cause = simulation.get_mark().map(|mark| mark.cause);
+            assert_eq!(cause, expected.then_some(Cause::OtherChain), "depth {depth}, is_probed {is_probed}");
+        }
+    }
+}
+
+#[test]
+fn abandoned_tip_is_harmless_only_while_an_honest_peer_may_still_have_it() {
+    let mut simulation = Simulation::start(0);
+    simulation.judge.update_chain(&FORKS[1], simulation.now);
+    let (signed, reorg_time) = (sign_answer(claim_tip(&PROVERS[FIRST_HEIGHT]).unwrap()), simulation.now);
+    for (seconds, expected) in [(2, false), (10, true)] {
+        let now = reorg_time + Duration::from_secs(seconds);
+        simulation.judge.poll_time = now;
+        assert_eq!(
+            simulation.judge.accepts_complaint(&get_key(0), &signed, now, now),
+            expected,
+            "{seconds} s"
+        );
+    }
+}
