@@ -11,7 +11,7 @@ use superblock_testkit::{
     adversary::{
         Action, Adversary, AdversaryOptions, AttestationFault, DatagramFault, Fault, RelayFault, Strategy,
     },
-    chains::{build_false_claim, build_stored_chain},
+    chains::{build_branch, build_false_claim, build_stored_chain},
     percentile::compute_percentiles,
 };
 use superblock_wire::{Request, datagram::DatagramRequest};
@@ -189,18 +189,32 @@ fn an_entry_that_corrupts_its_data_on_a_busy_network_causes_no_refusal() {
 fn peers_that_stall_only_phones_are_marked_after_complaints() {
     let mut network =
         set_up_network(&Vec::from_iter((0..HOSTILE_COUNT).map(build_staller))).with_monitors(&HONEST);
-    for expected_keys in [0..4, 0..HOSTILE_COUNT] {
-        let record = network.run_sync();
-        assert_refuses(&record, "silent_higher_claim");
-        network.apply_complaints(&record, &HONEST);
-        for monitor in &network.monitors {
-            let mut keys = monitor.down_keys.clone();
-            keys.sort_unstable();
-            assert_eq!(keys.len(), expected_keys.len(), "{keys:?}");
-            assert!(keys.iter().all(|key| *key < HOSTILE_COUNT), "{keys:?}");
-        }
+    let record = network.run_sync();
+    assert_refuses(&record, "silent_higher_claim");
+    assert_eq!(record.complaints.len(), HOSTILE_COUNT * network.monitors.len());
+    network.apply_complaints(&record, &HONEST);
+    for monitor in &network.monitors {
+        let mut keys = monitor.down_keys.clone();
+        keys.sort_unstable();
+        assert_eq!(keys, Vec::from_iter(0..HOSTILE_COUNT));
     }
     assert_hostile_target([("marked".to_owned(), network)], 100);
+}
+
+/// Six peers claim siblings of the honest tip, which no monitor marks. The staller's claim arrives after theirs are forwarded.
+#[test]
+fn harmless_claims_do_not_displace_the_complaint_about_a_blocking_one() {
+    let siblings = (0..6).map(|seed| SimulatedPeer {
+        round_trip: to_duration(5),
+        ..stop_after_claim(&build_branch(&HONEST, HONEST_HEIGHT - 1, 1, 100 + seed))
+    });
+    let staller = SimulatedPeer { response_delay: to_duration(2000), ..build_staller(0) };
+    let mut network =
+        set_up_network(&Vec::from_iter([staller].into_iter().chain(siblings))).with_monitors(&HONEST);
+    let record = network.run_sync();
+    assert_refuses(&record, "silent_higher_claim");
+    network.apply_complaints(&record, &HONEST);
+    assert!(network.monitors.iter().all(|monitor| monitor.down_keys == [0]), "{:?}", record.complaints);
 }
 
 #[test]
