@@ -36,4 +36,4 @@ Each thread reads, hashes, writes and flushes one file in one pass, so the disk 
 ## Limits
 
 A backup that loses both manifest files is treated as any other copy: it is fully validated, and its end is reported as unknown.
-If a data directory has neither a readable log nor a signed list, nothing that `restore` reads names its network.
+If a data directory has no readable log, signed list or cached proof, nothing that `restore` reads names its network.

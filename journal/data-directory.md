@@ -34,7 +34,7 @@ So each file has the genesis hash. A file without one gets it at the first start
 
 Another network's pool is neither deleted nor an error: it becomes an overflow file, which that network loads if it returns. The cleanup of kept chains compared only the work in their names, and deleted those of another network too.
 
-**Not closed:** a pool that 0.4.0 saved, and whose chain is replaced before any later release has opened it.
+A pool that 0.4.0 saved, and whose chain is replaced before any later release has opened it, gets [the network of the cached proof](bugs/n52-old-pool-on-new-network.md).
 
 ## Removing the pool's files
 

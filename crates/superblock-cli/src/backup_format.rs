@@ -18,7 +18,7 @@ use superblock_store::{
 };
 
 use crate::{
-    commands::{IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME},
+    commands::{IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, PUBLIC_KEYS_FILE_NAME},
     file_copies::{FileDigest, SourceFile, has_entry, list_directory, read_regular_file, write_copy},
 };
 
@@ -92,16 +92,20 @@ impl Manifest {
 
     /// Checks `digest`, that of the listed file `name`.
     pub fn check_file(&self, name: &str, digest: FileDigest) -> anyhow::Result<()> {
-        let expected = self.files[name];
-        ensure!(
-            digest.byte_count == expected.byte_count,
-            "{name} has {} bytes, but the manifest records {}",
-            digest.byte_count,
-            expected.byte_count
-        );
-        ensure!(digest == expected, "{name} is altered: its SHA-256 digest differs from the manifest's");
-        Ok(())
+        check_digest(name, digest, self.files[name])
     }
+}
+
+/// Checks `digest`, that of the file `name`.
+pub fn check_digest(name: &str, digest: FileDigest, expected: FileDigest) -> anyhow::Result<()> {
+    ensure!(
+        digest.byte_count == expected.byte_count,
+        "{name} has {} bytes, expected {}: it is truncated, or another program has written to it",
+        digest.byte_count,
+        expected.byte_count
+    );
+    ensure!(digest == expected, "{name} is altered: its SHA-256 digest differs from the recorded one");
+    Ok(())
 }
 
 /// Returns the relative paths of the files in `directory` that a backup holds beside the stored chain and the key: the
@@ -132,8 +136,9 @@ pub fn open_sources(
 ) -> anyhow::Result<BTreeMap<String, SourceFile>> {
     let mut files = SourceFile::open_entries(directory, names)?;
     for (name, file) in &mut files {
-        let mut public_names =
-            [IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME].into_iter().chain(PEER_LIST_FILE_NAMES);
+        let mut public_names = [IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, PUBLIC_KEYS_FILE_NAME]
+            .into_iter()
+            .chain(PEER_LIST_FILE_NAMES);
         if name.starts_with("node.") && !public_names.any(|public_name| public_name == name) {
             file.mode &= PRIVATE_MODE;
         }

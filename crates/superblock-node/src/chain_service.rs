@@ -35,7 +35,7 @@ pub(crate) struct ChainService {
     /// Orders readiness changes and new snapshots without waiting for the disk.
     publish_lock: Mutex<()>,
     /// When maintenance last lacked disk space.
-    disk_full_time: Mutex<Option<Instant>>,
+    disk_problem_times: Mutex<Vec<(Problem, Instant)>>,
     /// Declared after `store`, so that the receiver sees it close once the directory is unlocked.
     failures: mpsc::Sender<String>,
 }
@@ -161,7 +161,7 @@ impl ChainService {
             proof_cache,
             commit_lock: Mutex::new(()),
             publish_lock: Mutex::new(()),
-            disk_full_time: Mutex::default(),
+            disk_problem_times: Mutex::default(),
             failures,
         };
         service.handle.metrics().proof_build_count.inc_by(result.is_ok().into());
@@ -362,12 +362,19 @@ impl ChainService {
         defects.is_empty()
     }
 
-    /// Clears [`Problem::DiskFull`] once no job reports it any more.
+    /// Clears each problem of [`Self::report_disk_problem`] once no job reports it any more.
     pub fn expire_disk_problem(&self) {
-        let mut time = self.disk_full_time.lock();
-        if time.take_if(|time| time.elapsed() > DISK_FULL_DURATION).is_some() {
-            self.handle.problems().clear_problem(Problem::DiskFull);
+        let mut times = self.disk_problem_times.lock();
+        for (problem, _) in times.extract_if(.., |(_, time)| time.elapsed() > DISK_FULL_DURATION) {
+            self.handle.problems().clear_problem(problem);
         }
+    }
+
+    fn report_disk_problem(&self, problem: Problem, error: &StoreError) {
+        let mut times = self.disk_problem_times.lock();
+        times.retain(|(other, _)| *other != problem);
+        times.push((problem, Instant::now()));
+        self.handle.problems().report_problem(problem, error);
     }
 
     /// Starts a repair after corrupt data, and stops the node after a failed write or flush.
@@ -377,10 +384,9 @@ impl ChainService {
             StoreError::Io { .. } | StoreError::Failed { .. } => {
                 drop(self.failures.try_send(error.to_string()))
             }
-            StoreError::NoSpace { .. } => {
-                let mut time = self.disk_full_time.lock();
-                *time = Some(Instant::now());
-                self.handle.problems().report_problem(Problem::DiskFull, error);
+            StoreError::NoSpace { .. } => self.report_disk_problem(Problem::DiskFull, error),
+            StoreError::MaintenanceWrite { .. } => {
+                self.report_disk_problem(Problem::MaintenanceFailed, error)
             }
             _ => tracing::debug!(%error, "the store refused a change"),
         }

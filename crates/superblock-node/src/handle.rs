@@ -184,7 +184,7 @@ impl NodeHandle {
     }
 
     /// Queues `transaction` for relay and mining and returns its id. A transaction that is already
-    /// queued or confirmed is not queued again.
+    /// queued or confirmed is not queued again. It waits until the transaction is on the disk.
     pub fn submit_transaction(&self, transaction: Transaction) -> Result<Hash, SubmitError> {
         self.queue_transaction(transaction, Origin::Local)
     }
@@ -195,7 +195,10 @@ impl NodeHandle {
         origin: Origin,
     ) -> Result<Hash, SubmitError> {
         let load_view = || self.load_snapshot().view().clone() as _;
-        let result = self.0.pool.insert(transaction, origin, RankClass::default(), load_view);
+        let result = match origin {
+            Origin::Local => self.0.pool.insert_durably(transaction, load_view),
+            _ => self.0.pool.insert(transaction, origin, RankClass::default(), load_view),
+        };
         if matches!((&result, origin), (Err(SubmitError::PoolFull { .. }), Origin::Local | Origin::Wallet(_)))
         {
             self.0.metrics.pool_refusal_count.inc();

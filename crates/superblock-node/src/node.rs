@@ -19,6 +19,7 @@ use crate::{
     peer::{PeerNetwork, relay_transactions, run_surveys},
     peer_list::exchange_lists,
     pool::PoolFile,
+    proof_cache::find_previous_network,
     readiness::run_watchdog,
     server,
     server::{ServerMetrics, ServerSockets},
@@ -98,6 +99,10 @@ impl Node {
 
         let (failure_sender, failures) = mpsc::channel(1);
         let data_directory = directory_lock.to_directory();
+        // The chain service replaces the cached proof that shows this.
+        if let Some(hash) = find_previous_network(data_directory.path(), &config.network.consensus) {
+            PoolFile::new(data_directory.clone(), hash).name_network().map_err(NodeError::RestorePool)?;
+        }
         let (chain, inbox) = ChainService::start(store, data_directory.clone(), failure_sender);
         chain.handle.clock().set_offset(config.clock_offset_seconds);
         chain.handle.set_draining(config.is_draining);

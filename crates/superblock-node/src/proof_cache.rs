@@ -4,20 +4,34 @@
 //! whose hashes are on the stored chain are reused, and without it the proof is built from the store.
 
 use std::{
-    fs,
     io::{Read, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use parking_lot::Mutex;
 use superblock_chain::{Consensus, Hash};
 use superblock_net::FileAccess;
-use superblock_proof::Proof;
-use superblock_store::DataDirectory;
+use superblock_proof::{Proof, ProofError};
+use superblock_store::{DataDirectory, open_regular_file};
 
 const FILE_NAME: &str = "proof.cache";
 /// Far above any proof. The rest of a longer file is not read.
 const MAXIMUM_FILE_LENGTH: u64 = 16 << 20;
+
+fn read_proof(path: &Path, consensus: &Consensus) -> Option<Result<Proof, ProofError>> {
+    let mut bytes = Vec::new();
+    open_regular_file(path).ok()?.take(MAXIMUM_FILE_LENGTH).read_to_end(&mut bytes).ok()?;
+    Some(Proof::verify_file(consensus, &bytes))
+}
+
+/// Returns the genesis hash of the network that last ran in `data_directory`, if that is known and is not `consensus`.
+/// Every release caches a proof at each start, and the file outlasts a removal of the chain.
+pub fn find_previous_network(data_directory: &Path, consensus: &Consensus) -> Option<Hash> {
+    match read_proof(&data_directory.join(FILE_NAME), consensus)? {
+        Err(ProofError::WrongNetwork { genesis, .. }) => Some(genesis),
+        _ => None,
+    }
+}
 
 pub(crate) struct ProofCache {
     directory: DataDirectory,
@@ -33,9 +47,7 @@ impl ProofCache {
 
     /// Returns `None` if the file is missing, damaged or of another network.
     pub(crate) fn load_proof(&self, consensus: &Consensus) -> Option<Proof> {
-        let mut bytes = Vec::new();
-        fs::File::open(&self.path).ok()?.take(MAXIMUM_FILE_LENGTH).read_to_end(&mut bytes).ok()?;
-        let proof = Proof::verify_file(consensus, &bytes).ok()?;
+        let proof = read_proof(&self.path, consensus)?.ok()?;
         *self.tip_hash.lock() = Some(proof.tip().hash);
         Some(proof)
     }

@@ -31,6 +31,8 @@ pub enum StoreError {
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
     #[error("a repair, merge or index update needs {byte_count} free bytes in {directory}")]
     NoSpace { directory: PathBuf, byte_count: u64 },
+    #[error("a repair, merge or index update cannot {operation} a new file in {directory}: {cause}")]
+    MaintenanceWrite { operation: &'static str, directory: PathBuf, cause: io::Error },
     #[error("the store refuses changes after an earlier failure, until it is opened again: {cause}")]
     Failed { cause: String },
     #[error("the block at height {height} is not a child of the block at height {parent_height}")]

@@ -1,7 +1,7 @@
 //! Replacement of sealed segments by new files with the same blocks: repair and merging.
 //!
 //! The new files are written without the writer's lock, so commits continue in the meantime.
-//! [`StoreError::NoSpace`] changes nothing, and the call can be repeated.
+//! [`StoreError::NoSpace`] and [`StoreError::MaintenanceWrite`] change nothing, and the call can be repeated.
 
 use std::{cmp::Reverse, collections::HashSet, sync::Arc};
 

@@ -25,7 +25,7 @@ impl Sealer {
         Self { context: context.clone(), segments: Vec::new(), writer: None, reservation: None }
     }
 
-    /// Returns a sealer for the blocks of `old_segments`. Lack of disk space fails only the sealer.
+    /// Returns a sealer for the blocks of `old_segments`. A failed write fails only the sealer.
     pub(crate) fn for_replacement(
         context: &Arc<Context>,
         old_segments: &[Segment],

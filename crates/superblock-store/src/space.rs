@@ -34,10 +34,18 @@ impl SpaceReservation {
         }
     }
 
-    /// A quota or another program can still fill the disk. No log names the unfinished file, so the
+    /// A quota or another program can still fill the disk, and any write can fail. No log names the unfinished file, so the
     /// chain's state on disk remains known.
     pub(crate) fn convert_error(&self, error: StoreError) -> StoreError {
-        if error.is_disk_full() { self.create_error() } else { error }
+        match error {
+            error if error.is_disk_full() => self.create_error(),
+            StoreError::Io { operation, cause, .. } => StoreError::MaintenanceWrite {
+                operation,
+                directory: self.context.directory.path().to_owned(),
+                cause,
+            },
+            error => error,
+        }
     }
 
     fn count_required_bytes(&self) -> u64 {

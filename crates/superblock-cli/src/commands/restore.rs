@@ -31,8 +31,10 @@ use super::{
     verify_store::{node_files::NodeFiles, verify_directory},
 };
 use crate::{
-    backup_format::{Manifest, PRIVATE_MODE, list_node_files, open_sources},
-    file_copies::{SourceFile, describe_failure, digest_file, has_entry, read_regular_file, write_copy},
+    backup_format::{Manifest, PRIVATE_MODE, check_digest, list_node_files, open_sources},
+    file_copies::{
+        FileDigest, SourceFile, describe_failure, digest_file, has_entry, read_regular_file, write_copy,
+    },
     output::{ExitStatus, Output},
     owned_directory::OwnedDirectory,
 };
@@ -58,11 +60,12 @@ pub struct Arguments {
     key_file: Option<PathBuf>,
 }
 
-/// A backup that is valid if its files match `manifest`. They are open, because the data directory's owner cannot open them.
+/// A backup that is valid if its files match `digests`. They are open, because the data directory's owner cannot open them.
 struct Backup {
-    manifest: Option<Manifest>,
+    /// The expected digests: a manifest's, or else that of the log before the chain was read, because a node may be running.
+    digests: BTreeMap<String, FileDigest>,
     view: Arc<StoreView>,
-    key: Option<PublicKey>,
+    key_file: Option<KeyFile>,
     list: Option<SavedList>,
     /// Whether the backup records the length of its log.
     is_end_verified: bool,
@@ -87,53 +90,63 @@ impl Backup {
         }
         node_file_names.retain(|name| name != LOG_FILE_NAME);
         let key = NodeFiles::verify_directory(directory, None, &manifest.genesis_hash).verified_key;
-        let backup = Self::open_files(directory, StoreView::open(directory)?, node_file_names)?;
+        let backup = Self::open_files(directory, StoreView::open(directory)?, node_file_names, key)?;
         for name in backup.files.keys() {
             ensure!(manifest.files.contains_key(name), "the manifest does not list {name}");
         }
-        Ok(Self { manifest: Some(manifest), key, is_end_verified: true, ..backup })
+        Ok(Self { digests: manifest.files, is_end_verified: true, ..backup })
     }
 
     fn open_without_manifest(directory: &Path) -> anyhow::Result<Self> {
         // The commands of release 0.4.0 always copy the key, also from outside the data directory.
         let key_path =
             has_entry(&directory.join(LOG_LENGTH_FILE_NAME))?.then(|| directory.join(DEFAULT_KEY_FILE_NAME));
+        let log_digest = digest_file(&directory.join(LOG_FILE_NAME));
         let view = StoreView::open(directory)?;
+        let digests = BTreeMap::from([(LOG_FILE_NAME.to_owned(), log_digest?)]);
         let findings =
             verify_directory(directory, &view, key_path.as_deref().map(|path| (path, KeyFile::load(path))))?;
         ensure!(findings.is_valid(), "{}", findings.format_defects().trim_end());
         let (key, mut node_file_names) = (findings.node_files.verified_key, list_node_files(directory)?);
         node_file_names.extend(key.map(|_| DEFAULT_KEY_FILE_NAME.to_owned()));
-        let backup = Self::open_files(directory, view, node_file_names)?;
-        Ok(Self { key, is_end_verified: findings.is_end_verified, ..backup })
+        let backup = Self::open_files(directory, view, node_file_names, key)?;
+        Ok(Self { digests, is_end_verified: findings.is_end_verified, ..backup })
     }
 
-    /// Returns a backup of which nothing is verified.
+    /// Returns a backup without digests. `key` is set if its key file is the node's.
     fn open_files(
         directory: &Path,
         view: Arc<StoreView>,
         node_file_names: Vec<String>,
+        key: Option<PublicKey>,
     ) -> anyhow::Result<Self> {
         let segment_names =
             Vec::from_iter(view.create_segment_readers().iter().map(SegmentReader::format_file_name));
         let names = [&segment_names[..], &node_file_names, &[LOG_FILE_NAME.to_owned()]].concat();
         let files = open_sources(directory, names)?;
         let list = find_newest_list(directory, view.consensus(), |name| files.contains_key(name))?;
-        let (manifest, key, is_end_verified) = (None, None, false);
-        Ok(Self { manifest, view, key, list, is_end_verified, segment_names, node_file_names, files })
+        let read_key = |file: &SourceFile| {
+            KeyFile::parse(
+                &file.path,
+                read_opened_file(Ok(file.start_reading()?), &file.path, MAXIMUM_TEXT_BYTES)?,
+            )
+        };
+        let key_file = key.and(files.get(DEFAULT_KEY_FILE_NAME)).map(read_key).transpose()?;
+        let (digests, is_end_verified) = (BTreeMap::new(), false);
+        Ok(Self { digests, view, key_file, list, is_end_verified, segment_names, node_file_names, files })
     }
 
     /// Copies the file `name` to `staging_path`, and returns true, unless `data_directory` has it already.
     fn stage_file(&self, name: &str, data_directory: &Path, staging_path: &Path) -> anyhow::Result<bool> {
         let file = &self.files[name];
-        let check_digest =
-            |digest| self.manifest.as_ref().map_or(Ok(()), |manifest| manifest.check_file(name, digest));
+        let check_copy =
+            |digest| self.digests.get(name).map_or(Ok(()), |expected| check_digest(name, digest, *expected));
         if let Ok(current_digest) = digest_file(&data_directory.join(name))
             && current_digest == file.compute_digest()?
         {
-            return check_digest(current_digest).map(|()| false);
+            return check_copy(current_digest).map(|()| false);
         }
-        check_digest(file.copy_to(staging_path, name)?).map(|()| true)
+        check_copy(file.copy_to(staging_path, name)?).map(|()| true)
     }
 
     /// Writes the files that `data_directory` needs to `staging_path`, and returns their names, the log's last.
@@ -168,31 +181,35 @@ impl Backup {
 
 /// Returns the key to write to `path`, the value of --key-file, or `None` if that file has it.
 fn load_missing_key(path: &Path, backup: &Backup) -> anyhow::Result<Option<Vec<u8>>> {
-    let (key, file) = (backup.key.zip(backup.files.get(DEFAULT_KEY_FILE_NAME)))
+    let key_file = backup
+        .key_file
+        .as_ref()
         .context("--key-file is given, but the backup does not hold the node's key")?;
     if !has_entry(path)? {
-        return Ok(Some(read_opened_file(Ok(file.start_reading()?), &file.path, MAXIMUM_TEXT_BYTES)?));
+        return Ok(Some(key_file.bytes.clone()));
     }
     ensure!(
-        has_key(path, key),
-        "--key-file {} does not have the backup's key {key}, and a key file is never replaced: move it away, or omit \
+        has_key(path, key_file),
+        "--key-file {} does not have the backup's key {}, and a key file is never replaced: move it away, or omit \
          the flag to keep it",
-        path.display()
+        path.display(),
+        key_file.keys.key
     );
     Ok(None)
 }
 
-fn has_key(path: &Path, key: PublicKey) -> bool {
-    KeyFile::load(path).is_ok_and(|file| file.key == key)
+fn has_key(path: &Path, expected: &KeyFile) -> bool {
+    KeyFile::load(path).is_ok_and(|file| file.keys.find_difference(expected.keys).is_none())
 }
 
 /// Says where the restored node finds its key. `directory` leads to --data-directory.
-fn describe_key(arguments: &Arguments, directory: &Path, key: Option<PublicKey>) -> String {
-    let Some(key) = key else { return "The backup does not hold a node's key.".to_owned() };
+fn describe_key(arguments: &Arguments, directory: &Path, key_file: Option<&KeyFile>) -> String {
+    let Some(key_file) = key_file else { return "The backup does not hold a node's key.".to_owned() };
+    let key = key_file.keys.key;
     let default_path = arguments.data_directory.join(DEFAULT_KEY_FILE_NAME);
     let path = match (&arguments.key_file, read_key_path(&directory.join(KEY_PATH_FILE_NAME))) {
         (Some(path), _) => path.clone(),
-        (None, Ok(path)) if !has_key(&directory.join(&path), key) => {
+        (None, Ok(path)) if !has_key(&directory.join(&path), key_file) => {
             return format!(
                 "The key {key} is in {}, but not in {path}, which the node used. For that key_file, repeat this with --key-file {path}",
                 default_path.display()
@@ -239,7 +256,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (old_name, has_old_key, key_text) = directory.run_as_owner(|path| {
         let old_name = staging.install_files(path, &staged_names, &backup.segment_names, &lock)?;
         let has_old_key = old_name.iter().any(|name| path.join(name).join(DEFAULT_KEY_FILE_NAME).exists());
-        Ok((old_name, has_old_key, describe_key(&arguments, path, backup.key)))
+        Ok((old_name, has_old_key, describe_key(&arguments, path, backup.key_file.as_ref())))
     })?;
     let old_directory = old_name.map(|name| data_directory.join(name));
 
@@ -264,7 +281,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
         "path": data_directory.to_string_lossy(),
         "tip": tip,
         "genesis_hash": backup.view.consensus().genesis().hash,
-        "key": backup.key,
+        "key": backup.key_file.as_ref().map(|file| file.keys.key),
         "is_end_verified": backup.is_end_verified,
         "old_directory": old_directory.as_deref().map(Path::to_string_lossy),
         "elapsed_ms": start.elapsed().as_secs_f64() * 1e3,

@@ -18,7 +18,7 @@ use superblock_wire::SignedPeerList;
 
 use crate::{
     list_network::ListNetwork,
-    support::{Workspace, copy_directory, fetch_status, fetch_tip, wait_until},
+    support::{Workspace, copy_directory, fetch_status, fetch_tip, has_metric, wait_until},
 };
 
 const BACKUP_COMMAND: &str = "backup --data-directory data-0 --output-directory backup";
@@ -178,6 +178,23 @@ fn a_backup_with_any_truncated_missing_or_altered_file_is_refused() {
 }
 
 #[test]
+fn a_backup_that_has_lost_both_manifest_files_is_refused_if_its_log_is_cut() {
+    let network = ListNetwork::start(1, "--mine --mining-interval 5ms");
+    wait_for_height(&network, 4010);
+    let workspace = &network.workspace;
+    workspace.run_command(BACKUP_COMMAND, 0);
+    for name in ["backup/manifest.json", "backup/manifest.sha256"] {
+        fs::remove_file(workspace.get_path(name)).unwrap();
+    }
+    workspace.run_command("verify-store --data-directory backup", 0);
+    let bytes = workspace.read_file("backup/chain.log");
+    for length in (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(b"SBLG")) {
+        workspace.write_file("backup/chain.log", &bytes[..length]);
+        workspace.run_command("verify-store --data-directory backup", 1);
+    }
+}
+
+#[test]
 fn a_backup_replaces_nothing_and_fails_on_a_damaged_segment() {
     let workspace = Workspace::new();
     workspace.run_command("generate --blocks 5000 --output-directory data-0", 0);
@@ -323,6 +340,38 @@ fn a_key_outside_the_data_directory_is_backed_up_and_never_replaced() {
 }
 
 #[test]
+fn a_flipped_bit_that_changes_only_the_signing_key_is_detected() {
+    let mut network = ListNetwork::start(1, "");
+    stop_node(&mut network);
+    let workspace = &network.workspace;
+    workspace.run_command(BACKUP_COMMAND, 0);
+    // X25519 ignores the three lowest bits of the first byte.
+    let mut private_key = hex::decode(workspace.read_file("data-0/node.key").trim_ascii()).unwrap();
+    private_key[0] ^= 1;
+    workspace.write_file("data-0/node.key", hex::encode(private_key));
+    workspace.assert_error("backup --data-directory data-0 --output-directory second", &["has the key"]);
+    workspace.run_command("verify-store --data-directory data-0", 1);
+    workspace.assert_error(&format!("{RESTORE_COMMAND} --key-file data-0/node.key"), &["never replaced"]);
+    let (_process, node) = network.spawn_node(0, "");
+    assert!(has_metric(&node, "superblock_problem{code=\"identity_changed\"} 1"));
+}
+
+#[test]
+fn a_restore_from_a_running_node_fails_or_installs_the_chain_that_it_has_verified() {
+    let network = ListNetwork::start(1, "--mine --mining-interval 1ms");
+    wait_for_height(&network, 4010);
+    let workspace = &network.workspace;
+    for _ in 0..5 {
+        let command_line = "restore --backup-directory data-0 --data-directory restored --json";
+        let output = workspace.build_command(command_line).output().unwrap();
+        if output.status.code() != Some(1) {
+            let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+            assert_eq!(workspace.run_json("verify-store --data-directory restored", 0)["tip"], report["tip"]);
+        }
+    }
+}
+
+#[test]
 fn a_restore_does_not_mix_networks() {
     let mut network = ListNetwork::start(1, "");
     network.publish_list("--key-file publisher.key", &[network.get_address(0)]);
@@ -336,6 +385,10 @@ fn a_restore_does_not_mix_networks() {
         assert!(read_tree(&workspace.get_path("data-0")) == expected_files);
         workspace.write_file("data-0/chain.log", "damaged");
     }
+    for name in superblock_node::PEER_LIST_FILE_NAMES {
+        fs::remove_file(workspace.get_path("data-0").join(name)).unwrap();
+    }
+    workspace.assert_error(RESTORE_COMMAND, &["another network"]);
 }
 
 #[test]

@@ -97,6 +97,22 @@ fn failed_reorg_loses_no_transaction_whichever_chain_the_next_start_finds() {
 }
 
 #[test]
+fn node_without_space_for_a_copy_of_its_restored_pool_accepts_and_saves_transactions() {
+    let workspace = create_workspace();
+    let (mut process, node) = start_node(&workspace, "history");
+    post_transactions(&node, 0..200);
+    assert!(process.stop_with_signal(Signal::TERM).success());
+    // The unit is 512 or 1,024 bytes, and the pool has 3.3 MB.
+    let (mut process, node) =
+        Process::spawn_server(&mut build_node_command(&workspace, "ulimit -f 2560;", "--json"));
+    post_transactions(&node, 200..210);
+    assert!(process.stop_with_signal(Signal::TERM).success());
+    // The reserved space alone must suffice, as for a wallet's transactions.
+    fs::remove_file(workspace.get_path("history/pool.journal")).unwrap();
+    mine_transactions(&workspace, 210..211);
+}
+
+#[test]
 fn node_stops_if_it_cannot_write_its_event_log() {
     let workspace = create_workspace();
     workspace.write_file("events", "\n".repeat(PADDING_BYTES));

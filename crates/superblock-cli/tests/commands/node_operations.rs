@@ -217,6 +217,37 @@ fn queued_transactions_survive_a_shutdown_and_a_later_crash() {
 }
 
 #[test]
+fn accepted_transactions_survive_each_kill() {
+    let workspace = create_workspace();
+    for run_index in 0..3 {
+        let (_killed_process, node) = start_node(&workspace, "history");
+        post_payments(&node, 5 * run_index..5 * (run_index + 1));
+    }
+    assert_saved_transaction_count(&workspace, "history", 15);
+    assert!(!workspace.get_path("history/pool.journal").exists());
+    assert_saved_transaction_count(&workspace, "history", 15);
+}
+
+#[test]
+fn pool_of_release_0_4_0_is_not_restored_beside_the_chain_of_another_network() {
+    let workspace = create_workspace();
+    let released_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.4.0/data");
+    for (source_name, name) in [
+        ("pool.transactions", "pool.transactions"),
+        ("pool.transactions", "0-1.overflow"),
+        ("proof.cache", "proof.cache"),
+    ] {
+        workspace.write_file(
+            &format!("history/{name}"),
+            fs::read(format!("{released_directory}/{source_name}")).unwrap(),
+        );
+    }
+    for _ in 0..2 {
+        assert_saved_transaction_count(&workspace, "history", 0);
+    }
+}
+
+#[test]
 fn saved_transactions_are_restored_only_on_their_own_network() {
     let workspace = create_workspace();
     workspace.run_command("generate --blocks 100 --name other --output-directory other", 0);
@@ -372,9 +403,8 @@ fn the_first_scrub_has_no_thread_of_the_lowest_priority() {
     });
 }
 
-/// Only a read finds a fault of the disk itself.
-#[test]
-fn a_flipped_bit_that_leaves_the_modification_time_is_reported_by_the_next_whole_scrub() {
+/// Starts a node, and flips a bit in its last segment as the disk itself would. The scrub takes 20 s for this chain.
+fn start_node_and_flip_bit() -> (Process, Value, Workspace) {
     let workspace = Workspace::new();
     workspace.run_command("generate --blocks 400000 --output-directory history", 0);
     let (process, node) = start_node(&workspace, "history");
@@ -391,12 +421,30 @@ fn a_flipped_bit_that_leaves_the_modification_time_is_reported_by_the_next_whole
     file.write_all_at(&[byte[0] ^ 1], metadata.len() - 1).unwrap();
     file.set_modified(metadata.modified().unwrap()).unwrap();
     process.send_signal(Signal::CONT);
+    (process, node, workspace)
+}
+
+fn has_reported_damage(node: &Value) -> bool {
+    read_metric(node, "problem{code=\"corrupt_history\"}") > 0 || read_metric(node, "repairs_total") > 0
+}
+
+#[test]
+#[should_panic(expected = "N16: ")]
+fn a_flipped_bit_that_leaves_the_modification_time_is_reported_within_10_s() {
+    let (_process, node, _workspace) = start_node_and_flip_bit();
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    assert!(has_reported_damage(&node), "N16: the flipped bit was not reported");
+}
+
+/// Only a read finds a fault of the disk itself.
+#[test]
+fn a_flipped_bit_that_leaves_the_modification_time_is_reported_by_the_next_whole_scrub() {
+    let (_process, node, _workspace) = start_node_and_flip_bit();
     // The running pass may have read that byte already.
     let end_pass_count = read_metric(&node, "scrub_passes_total") + 2;
     wait_until("the flipped bit is reported", || {
         let pass_count = read_metric(&node, "scrub_passes_total");
-        let is_reported = read_metric(&node, "problem{code=\"corrupt_history\"}") > 0
-            || read_metric(&node, "repairs_total") > 0;
+        let is_reported = has_reported_damage(&node);
         assert!(is_reported || pass_count < end_pass_count, "pass {pass_count} has ended with no report");
         is_reported.then_some(())
     });

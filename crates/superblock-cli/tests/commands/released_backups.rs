@@ -138,6 +138,23 @@ fn a_copy_without_a_manifest_restores_and_its_end_is_reported_as_unknown() {
     }
 }
 
+/// The cut log equals a copy from before the last commit, and the backup has no `chain.log.length`.
+#[test]
+#[should_panic(expected = "O12: ")]
+fn a_backup_of_a_running_node_whose_log_is_cut_between_two_commits_has_a_defect() {
+    let network = ListNetwork::start(1, "--mine --mining-interval 10ms");
+    wait_until("the node has mined", || {
+        fetch_tip(&network.nodes[0].1)?["height"].as_u64().filter(|height| *height > 4010)
+    });
+    let workspace = &network.workspace;
+    create_backup(workspace);
+    let bytes = workspace.read_file("backup/chain.log");
+    let mut copy_offsets = (0..bytes.len()).filter(|offset| bytes[*offset..].starts_with(b"SBLG"));
+    workspace.write_file("backup/chain.log", &bytes[..copy_offsets.nth(10).unwrap()]);
+    let output = workspace.build_command(VERIFY_COMMAND).output().unwrap();
+    assert!(!output.status.success(), "O12: the truncated log passed");
+}
+
 #[test]
 fn a_backup_with_a_truncated_or_damaged_log_has_a_defect() {
     let workspace = &create_mined_backup().workspace;

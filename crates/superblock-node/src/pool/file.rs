@@ -9,11 +9,12 @@ use superblock_wire::FileError;
 use super::{
     TransactionPool,
     format::PoolDirectory,
+    journal::{self, Journal},
     overflow::{OverflowFiles, split_batches},
     queues::count_entry_bytes,
     ranking::rank_entries,
     reservation::FileReservation,
-    source::TOTAL_BYTE_LIMIT,
+    source::{SHARED_BYTE_LIMIT, TOTAL_BYTE_LIMIT},
 };
 
 const FILE_NAME: &str = "pool.transactions";
@@ -25,6 +26,12 @@ pub(crate) struct PoolFile(PoolDirectory);
 impl PoolFile {
     pub fn new(directory: DataDirectory, genesis_hash: Hash) -> Self {
         Self(PoolDirectory { directory, genesis_hash })
+    }
+
+    /// Records this network in the files of a release before 0.5, which name none.
+    pub fn name_network(&self) -> Result<(), FileError> {
+        self.0.name_network(FILE_NAME)?;
+        OverflowFiles::name_network(&self.0)
     }
 
     /// Closes `pool` to new transactions. Replaces the file, or removes it if the pool is empty.
@@ -42,11 +49,13 @@ impl PoolFile {
         pool.log_evictions();
         let directory = &self.0.directory;
         // An insertion can outlast the node's tasks, and its reservation would change the length of the saved file.
-        let reservation =
+        let journal = pool.journal.lock().take();
+        let mut reservation =
             pool.reservation.lock().take().unwrap_or_else(|| FileReservation::new(directory.clone()));
         if transactions.is_empty() {
             // A file that remains holds only confirmed transactions, which the next start discards.
             directory.remove_file(FILE_NAME).ok();
+            journal.into_iter().for_each(Journal::remove_file);
             reservation.remove_file();
             return Ok(());
         }
@@ -54,12 +63,41 @@ impl PoolFile {
             Err(cause) if directory.check_lock().is_err() => self
                 .append_with_new_lock(transactions.into_iter().chain(excess))
                 .map_err(|error| io::Error::other(format!("{cause}; {error}"))),
-            result => {
+            Err(cause) => {
+                let result =
+                    self.save_new_transactions(pool, reservation, transactions.into_iter().chain(excess));
+                result.map_err(|_| cause)
+            }
+            Ok(()) => {
+                let eviction_count = pool.eviction_counter.get();
                 pool.spill_transactions(excess);
-                result
+                journal
+                    .into_iter()
+                    .filter(|_| pool.eviction_counter.get() == eviction_count)
+                    .for_each(Journal::remove_file);
+                Ok(())
             }
         };
         result.map_err(|cause| FileError::Write { path: self.0.get_path(FILE_NAME), cause })
+    }
+
+    /// Without space for the whole pool, the files that the start has read remain. The reserved space becomes an overflow file
+    /// with the other `transactions`.
+    fn save_new_transactions(
+        &self,
+        pool: &TransactionPool,
+        mut reservation: FileReservation,
+        transactions: impl Iterator<Item = Transaction>,
+    ) -> io::Result<()> {
+        let is_new =
+            |transaction: &Transaction| !pool.state.lock().queues.is_restored(&transaction.compute_id());
+        let transactions = Vec::from_iter(transactions.filter(is_new));
+        if transactions.is_empty() {
+            reservation.remove_file();
+            return Ok(());
+        }
+        let name = pool.overflow_files.lock().as_mut().map(|files| files.allocate_name(transactions.len()));
+        reservation.replace_file(&name.ok_or(io::ErrorKind::NotFound)?, &self.0.encode_file(&transactions))
     }
 
     /// Locks the directory that the path leads to now, and adds `transactions` to those that its last owner has saved.
@@ -76,26 +114,35 @@ impl PoolFile {
     }
 
     /// Makes `pool` use the data directory, and queues the saved transactions without searching a chain
-    /// that may be corrupt. The file remains, in case this run crashes. That of another network becomes one of
+    /// that may be corrupt. The files remain, in case this run crashes. One of another network becomes one of
     /// that network's overflow files.
     pub fn restore_pool(&self, pool: &TransactionPool) -> Result<(), FileError> {
-        let (mut saved, mut files) = (self.0.load_file(FILE_NAME)?, OverflowFiles::open(self.0.clone())?);
-        if self.0.is_other_network(FILE_NAME, saved.genesis_hash) {
-            files.add_ignored_file(FILE_NAME, std::mem::take(&mut saved.transactions).len())?;
-        }
+        let mut files = OverflowFiles::open(self.0.clone())?;
+        let mut load_transactions = |name| {
+            let mut saved = self.0.load_file(name)?;
+            if self.0.is_other_network(name, saved.genesis_hash) {
+                files.add_ignored_file(name, std::mem::take(&mut saved.transactions).len())?;
+            }
+            Ok::<_, FileError>(saved.transactions)
+        };
+        let (saved, mut journaled) = (load_transactions(FILE_NAME)?, load_transactions(journal::FILE_NAME)?);
+        let journal = Journal::new(self.0.clone(), journaled.iter().map(Transaction::compute_id).collect());
         pool.change_state(|state| {
             state.overflow_transaction_count = files.count_transactions();
-            saved
-                .transactions
-                .into_iter()
-                .for_each(|transaction| state.queues.restore_transaction(transaction));
+            saved.into_iter().for_each(|transaction| state.queues.restore_transaction(transaction));
+            // Each killed run can add a full share of local transactions.
+            journaled.retain_mut(|transaction| {
+                let is_excess = state.queues.count_bytes() > TOTAL_BYTE_LIMIT - SHARED_BYTE_LIMIT;
+                if !is_excess {
+                    state.queues.restore_transaction(Transaction(std::mem::take(&mut transaction.0)));
+                }
+                is_excess
+            });
         });
         *pool.overflow_files.lock() = Some(files);
         *pool.reservation.lock() = Some(FileReservation::new(self.0.directory.clone()));
-        // The next save needs space beside the restored file. Each insertion repeats a failed reservation.
-        if pool.state.lock().queues.count_transactions() > 0 {
-            pool.reserve_disk_space(0).ok();
-        }
+        pool.spill_transactions(journaled);
+        *pool.journal.lock() = Some(journal);
         Ok(())
     }
 }

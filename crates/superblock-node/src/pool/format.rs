@@ -1,7 +1,8 @@
 //! The format of `pool.transactions` and of the overflow files.
 //!
 //! A file holds [`MAGIC`], its network's genesis hash, the transactions' Merkle root as a checksum, and the transactions.
-//! Unused reserved space may follow. Releases before 0.5 wrote only the root and the transactions.
+//! Further batches of a root and transactions may follow, and then an incomplete one or unused reserved space.
+//! Releases before 0.5 wrote only the root and the transactions.
 
 use std::{
     error::Error,
@@ -26,7 +27,7 @@ const MAXIMUM_FILE_LENGTH: usize = 2 * TOTAL_BYTE_LIMIT;
 /// The contents of one file.
 #[derive(Default)]
 pub(super) struct SavedTransactions {
-    /// `None` in a file of a release before 0.5, which counts as the network of the chain beside it.
+    /// `None` in a file of a release before 0.5, which counts as the network of the last run.
     pub genesis_hash: Option<Hash>,
     pub transactions: Vec<Transaction>,
 }
@@ -44,7 +45,7 @@ impl PoolDirectory {
     }
 
     pub fn encode_file(&self, transactions: &[Transaction]) -> Vec<u8> {
-        encode(&(MAGIC, self.genesis_hash, payload::compute_root(transactions), transactions))
+        [encode(&(MAGIC, self.genesis_hash)), encode_batch(transactions)].concat()
     }
 
     pub fn write_file(&self, name: &str, transactions: &[Transaction]) -> Result<(), FileError> {
@@ -80,6 +81,15 @@ impl PoolDirectory {
         Ok(saved)
     }
 
+    /// Like [`Self::load_file`], but fails unless the file names a network afterwards.
+    pub fn name_network(&self, name: &str) -> Result<(), FileError> {
+        let saved = self.load_file(name)?;
+        if saved.transactions.is_empty() || self.read_genesis_hash(name).is_ok_and(|hash| hash.is_some()) {
+            return Ok(());
+        }
+        self.write_file(name, &saved.transactions)
+    }
+
     /// A corrupt file is renamed, so that nothing replaces it. After an error, the file is unchanged and may be intact.
     pub fn decode_or_rename_file(
         &self,
@@ -107,16 +117,33 @@ impl PoolDirectory {
     }
 }
 
-fn decode_file(bytes: &[u8]) -> Result<SavedTransactions, Box<dyn Error>> {
-    let (genesis_hash, (expected_root, transactions)): (_, (Hash, Vec<Transaction>)) =
-        match bytes.strip_prefix(MAGIC) {
-            Some(bytes) => postcard::from_bytes(bytes).map(|(hash, body)| (Some(hash), body))?,
-            None => (None, decode(bytes)?),
-        };
+pub(super) fn encode_batch(transactions: &[Transaction]) -> Vec<u8> {
+    encode(&(payload::compute_root(transactions), transactions))
+}
+
+fn check_batch(
+    (expected_root, transactions): (Hash, Vec<Transaction>),
+) -> Result<Vec<Transaction>, Box<dyn Error>> {
     let root = payload::compute_root(&transactions);
     if root != expected_root {
         return Err(format!("the transactions have the root {root}, expected {expected_root}").into());
     }
     transactions.iter().try_for_each(Transaction::check_size)?;
-    Ok(SavedTransactions { genesis_hash, transactions })
+    Ok(transactions)
+}
+
+fn decode_file(bytes: &[u8]) -> Result<SavedTransactions, Box<dyn Error>> {
+    let Some(bytes) = bytes.strip_prefix(MAGIC) else {
+        return Ok(SavedTransactions { genesis_hash: None, transactions: check_batch(decode(bytes)?)? });
+    };
+    let ((genesis_hash, batch), mut rest) = postcard::take_from_bytes(bytes)?;
+    let mut transactions = check_batch(batch)?;
+    while let Ok((batch, later_bytes)) = postcard::take_from_bytes(rest)
+        && let Ok(batch) = check_batch(batch)
+        && !batch.is_empty()
+    {
+        transactions.extend(batch);
+        rest = later_bytes;
+    }
+    Ok(SavedTransactions { genesis_hash: Some(genesis_hash), transactions })
 }

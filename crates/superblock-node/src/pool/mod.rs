@@ -5,6 +5,7 @@ mod announcements;
 mod eviction_index;
 mod file;
 mod format;
+mod journal;
 mod mined_ids;
 mod overflow;
 mod queues;
@@ -32,6 +33,7 @@ use superblock_chain::{
 
 use self::{
     announcements::{ANNOUNCED_BLOCK_COUNT, AnnouncedId, Announcements},
+    journal::Journal,
     mined_ids::MinedIds,
     overflow::OverflowFiles,
     queues::SourceQueues,
@@ -52,7 +54,7 @@ pub enum SubmitError {
     /// The transaction is empty or too large.
     #[error(transparent)]
     Invalid(#[from] ValidationError),
-    /// The sender has used its whole share of a full pool, or the node could not save a larger pool.
+    /// The sender has used its whole share of a full pool, or the node cannot save the transaction.
     #[error("the transaction pool has reached its limit of {byte_limit} bytes; retry after the next block")]
     PoolFull {
         /// The space for transactions of this origin.
@@ -87,6 +89,8 @@ pub(crate) struct TransactionPool {
     /// This and `reservation` are set by [`PoolFile::restore_pool`], and never locked while `state` is.
     overflow_files: Mutex<Option<OverflowFiles>>,
     reservation: Mutex<Option<FileReservation>>,
+    /// Also set there, and locked before all others.
+    journal: Mutex<Option<Journal>>,
     eviction_counter: Counter,
     /// Expires when [`Self::update_announced_ids`] has work.
     pub update_timer: UpdateTimer,
@@ -114,6 +118,7 @@ impl TransactionPool {
             state: Mutex::new(State { epoch: seed, ..State::default() }),
             overflow_files: Mutex::default(),
             reservation: Mutex::default(),
+            journal: Mutex::default(),
             eviction_counter: metrics.pool_eviction_count.clone(),
             update_timer: UpdateTimer::default(),
             is_mined_locally: AtomicBool::new(false),
@@ -154,9 +159,9 @@ impl TransactionPool {
         }
     }
 
-    /// Reserves the disk space to save the pool with `added_byte_count` further bytes.
+    /// Reserves the disk space to save the transactions that the start did not find on the disk, and `added_byte_count` more.
     fn reserve_disk_space(&self, added_byte_count: usize) -> Result<(), SubmitError> {
-        let byte_count = self.state.lock().queues.count_bytes() + added_byte_count;
+        let byte_count = self.state.lock().queues.count_unsaved_bytes() + added_byte_count;
         let result = self.reservation.lock().as_mut().map_or(Ok(()), |file| file.reserve_bytes(byte_count));
         result.map_err(|byte_limit| SubmitError::PoolFull { byte_limit })
     }

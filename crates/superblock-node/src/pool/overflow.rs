@@ -52,15 +52,22 @@ pub(super) struct OverflowFiles {
     next_sequence: u64,
 }
 
+fn list_keys(directory: &PoolDirectory) -> Result<BTreeSet<FileKey>, FileError> {
+    let path = directory.directory.path();
+    let entries: Vec<_> = fs::read_dir(path)
+        .and_then(Iterator::collect)
+        .map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
+    Ok(entries.iter().filter_map(|entry| parse_file_name(entry.file_name().to_str()?)).collect())
+}
+
 impl OverflowFiles {
+    /// Calls [`PoolDirectory::name_network`] for each file.
+    pub fn name_network(directory: &PoolDirectory) -> Result<(), FileError> {
+        list_keys(directory)?.into_iter().try_for_each(|key| directory.name_network(&format_file_name(key)))
+    }
+
     pub fn open(directory: PoolDirectory) -> Result<Self, FileError> {
-        let path = directory.directory.path();
-        let entries: Vec<_> = fs::read_dir(path)
-            .and_then(Iterator::collect)
-            .map_err(|cause| FileError::Read { path: path.to_owned(), cause })?;
-        let mut keys = BTreeSet::from_iter(
-            entries.iter().filter_map(|entry| parse_file_name(entry.file_name().to_str()?)),
-        );
+        let mut keys = list_keys(&directory)?;
         let next_sequence = keys.last().map_or(0, |(sequence, _)| sequence.saturating_add(1));
         keys.retain(|key| {
             let name = format_file_name(*key);
@@ -84,9 +91,14 @@ impl OverflowFiles {
         (sequence, transaction_count)
     }
 
+    /// Returns the name for a last file with `transaction_count` transactions, which only the next start loads.
+    pub fn allocate_name(&mut self, transaction_count: usize) -> String {
+        format_file_name(self.allocate_key(transaction_count))
+    }
+
     /// Renames the file `name`, which has `transaction_count` transactions of another network, to an overflow file.
     pub fn add_ignored_file(&mut self, name: &str, transaction_count: usize) -> Result<(), FileError> {
-        let new_name = format_file_name(self.allocate_key(transaction_count));
+        let new_name = self.allocate_name(transaction_count);
         let result = self.directory.directory.rename_file(name, &new_name);
         result.map_err(|cause| FileError::Write { path: self.directory.get_path(name), cause })
     }
@@ -104,15 +116,17 @@ impl OverflowFiles {
 
 impl TransactionPool {
     /// Reserves the disk space to save the pool with as many of `transactions` as it can hold, and passes
-    /// the size of the others' overflow files to `reserve_overflow_space`.
+    /// the size of the others' overflow files to `reserve_overflow_space`. The former then survive a crash.
     pub fn reserve_recovery_space(
         &self,
         transactions: impl Iterator<Item = Transaction>,
         reserve_overflow_space: impl FnOnce(u64) -> bool,
     ) -> Result<(), StoreError> {
         let (pool_limit, mut byte_count) = (self.state.lock().queues.count_free_recovered_bytes(), 0);
+        let mut pooled_transactions = Vec::new();
         for transaction in transactions {
             byte_count += count_entry_bytes(&transaction);
+            pooled_transactions.extend((byte_count <= pool_limit).then_some(transaction));
             if byte_count >= pool_limit + MAXIMUM_FILE_COUNT * BATCH_BYTES {
                 break;
             }
@@ -122,6 +136,7 @@ impl TransactionPool {
             || (self.reserve_disk_space(byte_count.min(pool_limit)).is_ok()
                 && (overflow_byte_count == 0 || reserve_overflow_space(overflow_byte_count)))
         {
+            self.begin_recovery(pooled_transactions, overflow_byte_count);
             return Ok(());
         }
         Err(StoreError::Io {
@@ -149,6 +164,7 @@ impl TransactionPool {
             };
             matches!(result, Err(SubmitError::PoolFull { .. }))
         }));
+        self.end_recovery();
     }
 
     /// Writes `transactions` to overflow files, and evicts those that it cannot write.
@@ -198,6 +214,7 @@ impl TransactionPool {
         let Some((key, saved)) = loaded_file else { return false };
         let name = format_file_name(key);
         if !directory.is_other_network(&name, saved.genesis_hash) {
+            self.begin_recovery(saved.transactions.clone(), 0);
             self.recover_transactions(saved.transactions, load_view);
             // The next start loads a file that remains, and discards its confirmed transactions.
             directory.directory.remove_file(&name).ok();

@@ -64,6 +64,9 @@ pub(super) struct SourceQueues {
     eviction_index: Option<EvictionIndex>,
     /// The memory of all entries, offers and queues.
     byte_count: usize,
+    /// The last entry that was read from the disk at the start, and the part of `byte_count` for those that remain.
+    last_restored_key: EntryKey,
+    restored_byte_count: usize,
     /// The accepted transactions that were evicted since the pool last took this list.
     pub evicted_ids: Vec<Hash>,
     /// The transactions that got a new offer or a lower class since the pool last took this list.
@@ -135,11 +138,14 @@ impl SourceQueues {
         }
     }
 
-    /// Adds a transaction of the previous run as recovered, even beyond the space of that group.
+    /// Adds a transaction of the previous run as recovered, even beyond the space of that group. Its file must remain until the
+    /// pool is saved. Calls precede all other insertions.
     pub fn restore_transaction(&mut self, transaction: Transaction) {
         let id = transaction.compute_id();
         if !self.keys.contains_key(&id) {
+            self.restored_byte_count += count_entry_bytes(&transaction) + OFFER_OVERHEAD;
             let key = self.insert_entry(id, transaction);
+            self.last_restored_key = key;
             self.insert_offer(key, 0, Origin::Recovered.into(), RankClass::default());
         }
     }
@@ -151,6 +157,16 @@ impl SourceQueues {
     /// Returns the memory of the whole pool, which exceeds the size of its file.
     pub fn count_bytes(&self) -> usize {
         self.byte_count
+    }
+
+    /// Like [`Self::count_bytes`], without the transactions of [`Self::restore_transaction`].
+    pub fn count_unsaved_bytes(&self) -> usize {
+        self.byte_count - self.restored_byte_count
+    }
+
+    /// Returns whether the transaction with `id` is from [`Self::restore_transaction`].
+    pub fn is_restored(&self, id: &Hash) -> bool {
+        self.find_key(id).is_some_and(|key| key <= self.last_restored_key)
     }
 
     fn insert_entry(&mut self, id: Hash, mut transaction: Transaction) -> EntryKey {
@@ -280,6 +296,9 @@ impl SourceQueues {
         self.keys.remove(&entry.id);
         self.short_keys.remove(&ShortId::from(&entry.id));
         self.byte_count -= entry.count_bytes();
+        if key <= self.last_restored_key {
+            self.restored_byte_count -= entry.count_bytes() + OFFER_OVERHEAD;
+        }
         entry
     }
 

@@ -64,7 +64,8 @@ impl FileReservation {
     }
 
     /// Writes `bytes` into the reserved space, which then atomically and durably replaces the file `name`.
-    pub fn replace_file(mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    /// It can be repeated after a failure.
+    pub fn replace_file(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.directory.check_lock()?;
         // Closing a file that another program has removed frees its space and its descriptor.
         self.file.take_if(|file| matches!(self.directory.contains_file(FILE_NAME, file), Ok(false)));

@@ -445,14 +445,67 @@ fn unusable_reservation_of_an_earlier_run_is_replaced() {
 }
 
 #[test]
-fn restored_pool_has_disk_space_for_its_next_save() {
-    let directory = TestDirectory::new();
+fn restored_pool_reserves_space_only_for_new_transactions() {
+    let (directory, mut fixture) = (TestDirectory::new(), Fixture::new(1));
     let transactions = Vec::from_iter((0..100).map(|index| create_transaction(index, 16 << 10)));
     let bytes = directory.to_pool_directory().encode_file(&transactions);
     std::fs::write(directory.path().join("pool.transactions"), &bytes).unwrap();
-    directory.create_pool_file().restore_pool(&TransactionPool::new(&NodeMetrics::default(), 0)).unwrap();
-    let metadata = std::fs::metadata(directory.path().join("pool.reserved"));
-    assert!(metadata.is_ok_and(|metadata| metadata.len() >= bytes.len() as u64));
+    directory.create_pool_file().restore_pool(&fixture.pool).unwrap();
+    let get_length = || std::fs::metadata(directory.path().join("pool.reserved")).unwrap().len();
+    assert_eq!(get_length(), 0);
+    (0..40).for_each(|_| assert!(fixture.send(HONEST, 16 << 10).is_ok()));
+    assert!((40 << 14..bytes.len() as u64).contains(&get_length()), "{}", get_length());
+}
+
+/// Returns the pool that a start finds in `directory`.
+fn restart_pool(directory: &TestDirectory) -> Fixture {
+    let fixture = Fixture::new(0);
+    directory.create_pool_file().restore_pool(&fixture.pool).unwrap();
+    fixture
+}
+
+#[test]
+fn journal_keeps_each_pending_local_transaction_and_stays_short() {
+    let directory = TestDirectory::new();
+    let (mut fixture, mut pending_ids) = (restart_pool(&directory), HashSet::new());
+    for index in 0..400 {
+        let transaction = create_transaction(index, 16 << 10);
+        pending_ids.insert(fixture.pool.insert_durably(transaction, || fixture.chain.clone()).unwrap());
+        if index % 20 == 19 {
+            pending_ids = &pending_ids - &fixture.mine_block();
+            assert!(std::fs::metadata(directory.path().join("pool.journal")).unwrap().len() < 4 << 20);
+            let restarted = restart_pool(&directory);
+            assert!(pending_ids.iter().all(|id| restarted.pool.contains(id)), "{index}");
+        }
+    }
+    assert_eq!(pending_ids.len(), 80);
+}
+
+#[test]
+fn journal_has_no_refused_transaction_and_survives_an_incomplete_write() {
+    let directory = TestDirectory::new();
+    let Fixture { pool, chain, .. } = restart_pool(&directory);
+    let submit = |pool: &TransactionPool, index| {
+        pool.insert_durably(create_transaction(index, 16 << 10), || chain.clone())
+    };
+    let accepted_count = (0..).find(|index| submit(&pool, *index).is_err()).unwrap() as i64;
+    assert_eq!(restart_pool(&directory).pool.transaction_gauge.get(), accepted_count);
+    let file = std::fs::File::options().write(true).open(directory.path().join("pool.journal")).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 1).unwrap();
+    submit(&restart_pool(&directory).pool, 1000).unwrap();
+    assert_eq!(restart_pool(&directory).pool.transaction_gauge.get(), accepted_count);
+}
+
+#[test]
+fn recovered_transactions_survive_a_crash_from_before_their_reorg_and_after_their_overflow_file() {
+    let directory = TestDirectory::new();
+    let transactions = [0, 1].map(|index| create_transaction(index, 256));
+    directory.to_pool_directory().write_file("0-1.overflow", &transactions[..1]).unwrap();
+    let Fixture { pool, chain, .. } = restart_pool(&directory);
+    assert!(pool.load_overflow_file(|| chain.clone()));
+    pool.reserve_recovery_space(transactions[1..].iter().cloned(), |_| true).unwrap();
+    let restarted = restart_pool(&directory);
+    assert!(transactions.iter().all(|transaction| restarted.pool.contains(&transaction.compute_id())));
 }
 
 #[test]

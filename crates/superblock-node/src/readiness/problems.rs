@@ -71,7 +71,7 @@ define_problems! {
     UnconfirmedTip as "unconfirmed_tip": Stage,
     /// A repair or a merge of segments waits for free disk space.
     DiskFull as "disk_full": Warning,
-    /// The transaction index could not be written.
+    /// A repair, a merge or the transaction index could not be written.
     MaintenanceFailed as "maintenance_failed": Warning,
     /// An outbound peer's chain continues with blocks dated too far ahead of the clock.
     FutureBlocks as "future_blocks": Warning,

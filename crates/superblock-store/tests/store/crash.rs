@@ -155,12 +155,24 @@ fn assert_failure_is_contained(change: Change, fault: Fault) {
 }
 
 #[test]
-fn failed_write_flush_or_rename_publishes_nothing_and_stops_the_store() {
+fn failed_write_flush_or_rename_publishes_nothing_and_stops_the_store_unless_only_a_replacement_segment_failed()
+ {
     for change in CHANGES {
-        for (index, operation) in Run::new(change, None).operations.into_iter().enumerate() {
+        let operations = Run::new(change, None).operations;
+        let log_index = operations.iter().rposition(|operation| *operation == Operation::Create);
+        for (index, operation) in operations.into_iter().enumerate() {
+            let fault = Fault::FailAt(index);
+            if matches!(change, Change::Repair | Change::Merge) && Some(index) < log_index {
+                let run = Run::new(change, Some(fault));
+                assert!(
+                    matches!(run.result, Err(StoreError::MaintenanceWrite { .. })),
+                    "{change:?}, {fault:?}"
+                );
+                assert_eq!(run.check_power_losses(), Ok(()), "{change:?}, {fault:?}");
+                assert_store_continues(&run);
             // Unused segments are removed after the change is durable; the next open retries.
-            if operation != Operation::Remove {
-                assert_failure_is_contained(change, Fault::FailAt(index));
+            } else if operation != Operation::Remove {
+                assert_failure_is_contained(change, fault);
             }
         }
     }
@@ -176,11 +188,15 @@ fn assert_full_disk_is_contained(change: Change, fault: Fault) -> bool {
         assert_failure_is_contained(change, fault);
         return false;
     }
+    assert_store_continues(&run);
+    true
+}
+
+fn assert_store_continues(run: &Run) {
     run.old_model.assert_matches(&run.store.view());
     let next_model = run.old_model.mine_blocks(1, 300);
     next_model.commit_to(&run.store).unwrap();
-    assert_eq!(check_power_losses(&run.directory, &[&next_model]), Ok(()), "{change:?}, {fault:?}");
-    true
+    assert_eq!(check_power_losses(&run.directory, &[&next_model]), Ok(()), "{:?}", run.result);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use superblock_net::{FileAccess, MAXIMUM_TEXT_BYTES, StoredFile, decode_text_file, read_bounded_file};
 use superblock_node::{NodeHandle, Problem, replace_data_file};
 use superblock_store::DataDirectory;
-use superblock_wire::{KeyPair, PublicKey, TextFile};
+use superblock_wire::{KeyPair, PublicKey, SigningKey, TextFile, parse_keys};
 
 use crate::{
     file_copies::{has_entry, read_regular_file},
@@ -19,6 +19,9 @@ use crate::{
 pub const DEFAULT_KEY_FILE_NAME: &str = "node.key";
 /// Holds the public key that last used a data directory.
 pub const IDENTITY_FILE_NAME: &str = "node.identity";
+/// Holds both public keys, because private keys that differ in the bits that X25519 ignores share the first. Releases up to 0.5.0
+/// do not update it.
+pub const PUBLIC_KEYS_FILE_NAME: &str = "node.public-keys";
 /// Holds the path of that key's file, which is relative only for the default one. Builds before 0.4.0 do not write it.
 pub const KEY_PATH_FILE_NAME: &str = "node.key-path";
 /// Holds the message of a change of the key, from the change until a start has succeeded and so reported it.
@@ -32,7 +35,7 @@ pub struct Identity {
     directory: DataDirectory,
     /// The contents of [`KEY_PATH_FILE_NAME`].
     key_path_line: String,
-    previous_key: Option<PublicKey>,
+    previous_key: Option<PublicKeys>,
     has_chain: bool,
 }
 
@@ -42,7 +45,7 @@ impl Identity {
     pub fn load(key_file: Option<&Path>, directory: DataDirectory) -> anyhow::Result<Self> {
         let data_directory = directory.path();
         let identity_path = data_directory.join(IDENTITY_FILE_NAME);
-        let previous_key = identity_path.exists().then(|| read_public_key(&identity_path)).transpose()?;
+        let previous_key = identity_path.exists().then(|| read_identity(&identity_path)).transpose()?;
         let default_path = data_directory.join(DEFAULT_KEY_FILE_NAME);
         // The links stay unresolved, because an update of a Kubernetes secret deletes their targets.
         let external_path = key_file
@@ -53,7 +56,7 @@ impl Identity {
             (Some(path), _) => (KeyPair::load(path)?, None),
             _ if default_path.symlink_metadata().is_ok() => (KeyPair::load(&default_path)?, None),
             (None, None) => (KeyPair::generate(), Some(default_path)),
-            (None, Some(key)) => bail!(
+            (None, Some(PublicKeys { key, .. })) => bail!(
                 "{0} is missing, and wallets know this node as {key}: restore the file, set --key-file, \
                  or start a new identity with `superblock key generate {0}`",
                 default_path.display()
@@ -67,13 +70,12 @@ impl Identity {
     pub fn save(&self, node: &NodeHandle) -> anyhow::Result<()> {
         let key = self.key_pair.public_key();
         let change = match self.previous_key {
-            Some(previous_key) if previous_key != key => {
-                Some(format!("the node's key changed from {previous_key} to {key}"))
-            }
-            None if self.new_key_path.is_some() && self.has_chain => {
-                Some(format!("the data directory had a chain but no key, so the node has the new key {key}"))
-            }
-            _ => None,
+            Some(previous_keys) => previous_keys
+                .find_difference(PublicKeys::from(&self.key_pair))
+                .map(|(previous_key, key)| format!("the node's key changed from {previous_key} to {key}")),
+            None => (self.new_key_path.is_some() && self.has_chain).then(|| {
+                format!("the data directory had a chain but no key, so the node has the new key {key}")
+            }),
         };
         if let Some(message) = &change {
             self.write_record(CHANGE_FILE_NAME, message)?;
@@ -86,6 +88,7 @@ impl Identity {
             self.key_pair.save(path)?;
             tracing::warn!(%key, ?path, "created a new key: back it up");
         }
+        self.write_record(PUBLIC_KEYS_FILE_NAME, &format!("{}\n", self.key_pair.format_public_keys()))?;
         self.write_record(IDENTITY_FILE_NAME, &format!("{key}\n"))?;
         self.write_record(KEY_PATH_FILE_NAME, &self.key_path_line)
     }
@@ -106,17 +109,41 @@ impl Identity {
     }
 }
 
+/// The keys by which wallets know a node.
+#[derive(Clone, Copy)]
+pub struct PublicKeys {
+    pub key: PublicKey,
+    signing_key: Option<SigningKey>,
+}
+
+impl From<&KeyPair> for PublicKeys {
+    fn from(key_pair: &KeyPair) -> Self {
+        Self { key: key_pair.public_key(), signing_key: Some(key_pair.signing_key()) }
+    }
+}
+
+impl PublicKeys {
+    /// Returns these keys and `other` as text if they differ, with the signing keys if only those do.
+    pub fn find_difference(self, other: Self) -> Option<(String, String)> {
+        if self.key != other.key {
+            return Some((self.key.to_string(), other.key.to_string()));
+        }
+        let (key, (first, second)) = (self.key, self.signing_key.zip(other.signing_key)?);
+        (first != second).then(|| (format!("{key}{first}"), format!("{key}{second}")))
+    }
+}
+
 /// A valid key file.
 pub struct KeyFile {
     pub path: PathBuf,
     pub bytes: Vec<u8>,
-    pub key: PublicKey,
+    pub keys: PublicKeys,
 }
 
 impl KeyFile {
     pub fn parse(path: &Path, bytes: Vec<u8>) -> anyhow::Result<Self> {
-        let key = KeyPair::parse(&decode_text_file(path, &bytes)?)?.public_key();
-        Ok(Self { path: path.to_owned(), bytes, key })
+        let keys = PublicKeys::from(&KeyPair::parse(&decode_text_file(path, &bytes)?)?);
+        Ok(Self { path: path.to_owned(), bytes, keys })
     }
 
     /// Reads a regular file.
@@ -137,10 +164,13 @@ fn read_text_file(path: &Path) -> anyhow::Result<TextFile> {
     Ok(decode_text_file(path, &read_regular_file(path, MAXIMUM_TEXT_BYTES)?)?)
 }
 
-/// Reads the file [`IDENTITY_FILE_NAME`] at `path`.
-pub fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
+/// Reads the file [`IDENTITY_FILE_NAME`] at `path`, and [`PUBLIC_KEYS_FILE_NAME`] beside it if that is current.
+pub fn read_identity(path: &Path) -> anyhow::Result<PublicKeys> {
     let file = read_text_file(path)?;
-    Ok(file.get_trimmed_text().parse().map_err(|cause| file.create_error(0..0, cause))?)
+    let key = file.get_trimmed_text().parse().map_err(|cause| file.create_error(0..0, cause))?;
+    let record = read_text_file(&path.with_file_name(PUBLIC_KEYS_FILE_NAME)).ok();
+    let keys = record.and_then(|file| parse_keys(file.get_trimmed_text()).ok());
+    Ok(PublicKeys { key, signing_key: keys.filter(|keys| keys.0 == key).and_then(|keys| keys.1) })
 }
 
 /// Reads the file [`KEY_PATH_FILE_NAME`] at `path`.
@@ -162,10 +192,10 @@ pub fn find_key_file(
         let has_default_key = has_entry(&default_path)?;
         return key_file.or_else(|| has_default_key.then(|| KeyFile::load(&default_path))).transpose();
     }
-    let expected_key = read_public_key(&identity_path)?;
-    let check_key = |file: KeyFile| {
-        ensure!(file.key == expected_key, "{} has the key {}", file.path.display(), file.key);
-        Ok(Some(file))
+    let expected_keys = read_identity(&identity_path)?;
+    let check_key = |file: KeyFile| match file.keys.find_difference(expected_keys) {
+        Some((key, _)) => bail!("{} has the key {key}", file.path.display()),
+        None => Ok(Some(file)),
     };
     let load_key = |path: &Path| KeyFile::load(path).and_then(check_key);
     let result = match (key_file, read_key_path(&data_directory.join(KEY_PATH_FILE_NAME))) {
@@ -176,6 +206,6 @@ pub fn find_key_file(
         (None, Err(_)) => load_key(&default_path),
     };
     result.with_context(|| {
-        format!("wallets know the node as {expected_key}; give the file of that key as --key-file")
+        format!("wallets know the node as {}; give the file of that key as --key-file", expected_keys.key)
     })
 }

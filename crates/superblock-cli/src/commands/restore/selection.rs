@@ -2,16 +2,18 @@
 
 use std::{io::ErrorKind, path::Path};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use superblock_chain::{ChainView, Consensus};
 use superblock_net::read_opened_file;
-use superblock_node::{PEER_LIST_FILE_NAMES, RESTORE_MARKER_NAME, rank_list_copy};
+use superblock_node::{PEER_LIST_FILE_NAMES, RESTORE_MARKER_NAME, find_previous_network, rank_list_copy};
 use superblock_store::{StoreError, StoreView, is_access_or_resource_error};
 use superblock_wire::{FileError, MAXIMUM_PEER_LIST_BYTES, PeerListError, SignedPeerList};
 
 use super::Backup;
 use crate::{
-    commands::node::identity::{DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME},
+    commands::node::identity::{
+        DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, PUBLIC_KEYS_FILE_NAME,
+    },
     file_copies::{SourceFile, has_entry},
 };
 
@@ -43,7 +45,8 @@ fn read_lists(directory: &Path, is_included: impl Fn(&str) -> bool) -> anyhow::R
     Ok(lists)
 }
 
-/// Refuses a directory of another network than `consensus`. Without a readable log, its signed list names the network.
+/// Refuses a directory of another network than `consensus`. Without a readable log, its signed list or its cached
+/// proof names the network.
 pub(super) fn check_network(data_directory: &Path, consensus: &Consensus) -> anyhow::Result<()> {
     const ADVICE: &str = "the backup is of another network; give an empty --data-directory";
     match StoreView::open_for_network(data_directory, consensus) {
@@ -60,6 +63,12 @@ pub(super) fn check_network(data_directory: &Path, consensus: &Consensus) -> any
         {
             return Err(error).context(ADVICE);
         }
+    }
+    if let Some(genesis_hash) = find_previous_network(data_directory, consensus) {
+        bail!(
+            "{ADVICE}: the network with the genesis hash {genesis_hash} last ran in {}",
+            data_directory.display()
+        );
     }
     Ok(())
 }
@@ -100,7 +109,11 @@ pub(super) fn select_node_files(backup: &Backup, data_directory: &Path) -> anyho
     let mut names = Vec::new();
     for name in &backup.node_file_names {
         let is_selected = match name.as_str() {
-            DEFAULT_KEY_FILE_NAME | IDENTITY_FILE_NAME | KEY_PATH_FILE_NAME if backup.key.is_some() => true,
+            DEFAULT_KEY_FILE_NAME | IDENTITY_FILE_NAME | KEY_PATH_FILE_NAME | PUBLIC_KEYS_FILE_NAME
+                if backup.key_file.is_some() =>
+            {
+                true
+            }
             name if PEER_LIST_FILE_NAMES.contains(&name) || name == RESTORE_MARKER_NAME => false,
             name => name.contains('/') || !has_entry(&data_directory.join(name))?,
         };

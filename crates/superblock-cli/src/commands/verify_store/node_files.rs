@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::ensure;
+use anyhow::bail;
 use serde::Serialize;
 use superblock_chain::Hash;
 use superblock_node::PEER_LIST_FILE_NAMES;
@@ -10,8 +10,8 @@ use superblock_wire::{MAXIMUM_PEER_LIST_BYTES, PublicKey, SignedPeerList};
 
 use crate::{
     commands::node::identity::{
-        DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, KeyFile, read_key_path,
-        read_public_key,
+        DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, KeyFile, PublicKeys, read_identity,
+        read_key_path,
     },
     file_copies::read_regular_file,
 };
@@ -35,14 +35,14 @@ pub struct NodeFiles {
     external_key_path: Option<String>,
 }
 
-fn verify_key(file: anyhow::Result<KeyFile>, expected_key: Option<PublicKey>) -> anyhow::Result<PublicKey> {
-    let key = file?.key;
-    let expected_key = expected_key.unwrap_or(key);
-    ensure!(
-        key == expected_key,
-        "it has the key {key}, but wallets know the node as {expected_key}; give the node's key file as --key-file"
-    );
-    Ok(key)
+fn verify_key(file: anyhow::Result<KeyFile>, expected_keys: Option<PublicKeys>) -> anyhow::Result<PublicKey> {
+    let keys = file?.keys;
+    if let Some((key, expected_key)) = expected_keys.and_then(|expected| keys.find_difference(expected)) {
+        bail!(
+            "it has the key {key}, but wallets know the node as {expected_key}; give the node's key file as --key-file"
+        );
+    }
+    Ok(keys.key)
 }
 
 /// The network file is not needed: the signatures of a named list show whether it is complete.
@@ -56,7 +56,7 @@ impl NodeFiles {
     /// `key_file` replaces the key in `directory`.
     pub fn verify_directory(directory: &Path, key_file: Option<GivenKey>, genesis_hash: &Hash) -> Self {
         let mut files = Self::default();
-        let expected_key = files.verify_optional_file(directory, IDENTITY_FILE_NAME, read_public_key);
+        let expected_key = files.verify_optional_file(directory, IDENTITY_FILE_NAME, read_identity);
         let key_path = files.verify_optional_file(directory, KEY_PATH_FILE_NAME, read_key_path);
         let verify_node_key = |path: &Path| verify_key(KeyFile::load(path), expected_key);
         let default_path = directory.join(DEFAULT_KEY_FILE_NAME);
@@ -69,10 +69,9 @@ impl NodeFiles {
             }
             // The directory can have a copy of the external key, or a key from before `key_file` was set.
             (None, Some(_)) => files
-                .verify_optional_file(directory, DEFAULT_KEY_FILE_NAME, |path| {
-                    verify_key(KeyFile::load(path), None)
-                })
-                .filter(|key| Some(*key) == expected_key),
+                .verify_optional_file(directory, DEFAULT_KEY_FILE_NAME, KeyFile::load)
+                .filter(|_| expected_key.is_some())
+                .and_then(|file| verify_key(Ok(file), expected_key).ok()),
             (None, None) => files.verify_optional_file(directory, DEFAULT_KEY_FILE_NAME, verify_node_key),
         };
         files.external_key_path = key_path.filter(|path| path != DEFAULT_KEY_FILE_NAME);

@@ -1,0 +1,14 @@
+# K11: a crash lost the accepted transactions
+
+Found by a model that read the journal of release 0.5.0 and wrote none of the code.
+
+**Symptom.** After 3,200 accepted `POST /v1/transactions` and a kill, the next start had none. The transactions of replaced blocks, and those read from an overflow file, were only in memory too.
+
+**Cause.** Only a clean stop saved the pool.
+
+**Fix.** [A journal](../pool-journal.md) has each of them before its reply, its reorg or the removal of its file. A node whose directory another has taken leaves its journal in the old one.
+
+**Tests.** `accepted_transactions_survive_each_kill`, `journal_keeps_each_pending_local_transaction_and_stays_short`, `journal_has_no_refused_transaction_and_survives_an_incomplete_write`,
+`recovered_transactions_survive_a_crash_from_before_their_reorg_and_after_their_overflow_file`.
+
+**Cost.** One flush for each `POST`, and a second copy of those transactions on the disk.
