@@ -36,4 +36,11 @@ Take a node whose clock is 8 hours fast, then right, then fast again, with corre
 The node's files, messages and clock readings are the same in both histories. In the second, the kept chain is the heaviest valid one and no other node has it, so a node that hid it would let wallets adopt less work.
 `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow` requires that restoration.
 
-`second_clock_jump_restores_the_blocks_of_the_first_but_the_node_never_vouches_for_them` asserts the first history as a limit. It checks that the node is unready meanwhile, and first vouches for the network's chain after the correction.
+`second_clock_jump_restores_no_block_of_the_first` is the expected failure for the first history. It also checks that the node is unready meanwhile, and first vouches for the network's chain after the correction.
+
+## Nor has serving less work under slow clocks (K15)
+
+Take a node whose blocks are from a clock that was 8 hours fast, with correct seeds that mine another chain. Subtract 8 hours from every clock: its blocks are now valid, and all clocks are slow. The node again has the same inputs.
+In the first history it must serve the seeds' chain, as `chain_from_a_wrong_clock_is_not_vouched_for_and_is_removed_once_the_seeds_reject_it` requires. Otherwise one wrong clock keeps it unready, and the wallets that hear it refuse, until the
+clock reaches the blocks. The machine's uptime does not separate the two, because both have one step back by 8 hours.
+`node_vouches_for_no_less_work_than_it_has_saved_while_all_clocks_are_slow` reproduces the second history, as an expected failure.

@@ -21,6 +21,7 @@ mod lost_peers;
 mod memory_network;
 mod metrics;
 mod miner;
+mod mining_clock;
 mod monitor;
 mod node;
 pub mod peer;

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use superblock_chain::{ChainState, ChainView, Hash, Transaction, Work, payload};
 use superblock_proof::Prover;
 use superblock_store::{Block, StoreError};
@@ -14,7 +15,7 @@ use crate::{
     MinerConfig, NodeEvent, Snapshot,
     blocking::run_blocking,
     chain_service::{ChainService, StagedBranch},
-    clock::MiningClock,
+    mining_clock::MiningClock,
     readiness::ClockStatus,
     sync::MAXIMUM_CLOCK_DRIFT,
 };
@@ -43,10 +44,11 @@ enum Progress {
 
 pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
     chain.handle.pool().is_mined_locally.store(true, Relaxed);
-    let (snapshot, mut clock) = (wait_for_mining_tip(&chain).await, MiningClock::default());
+    let (snapshot, directory) = (wait_for_mining_tip(&chain).await, chain.directory.clone());
     let reference_difficulty = run_blocking(move || find_reference_difficulty(snapshot.prover())).await;
+    let clock = Arc::new(Mutex::new(run_blocking(move || MiningClock::load(directory)).await));
     loop {
-        run_jobs(&chain, &mut clock, fill_timestamp_gap).await;
+        run_jobs(&chain, &clock, fill_timestamp_gap).await;
         let snapshot = chain.handle.load_snapshot();
         let consensus = snapshot.view().consensus();
         let relative_difficulty =
@@ -59,7 +61,7 @@ pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
         drop(snapshot);
         let seconds = -mean_seconds * (1.0 - rand::random::<f64>()).ln();
         sleep(Duration::try_from_secs_f64(seconds.abs()).unwrap_or(Duration::MAX)).await;
-        run_jobs(&chain, &mut clock, mine_block).await;
+        run_jobs(&chain, &clock, mine_block).await;
     }
 }
 
@@ -83,14 +85,15 @@ fn find_reference_difficulty(prover: &Prover) -> Work {
 /// Runs `job` on the current tip, with the Unix time of `clock`, until it is finished.
 async fn run_jobs(
     chain: &Arc<ChainService>,
-    clock: &mut MiningClock,
+    clock: &Arc<Mutex<MiningClock>>,
     job: fn(&Arc<ChainService>, ChainState, &Snapshot, u64) -> Result<Progress, StoreError>,
 ) {
     loop {
         let (service, snapshot) = (chain.clone(), wait_for_mining_tip(chain).await);
-        let now = read_undisputed_time(chain, clock);
+        let clock = clock.clone();
         let run_job = move || {
-            let Some(now) = now else { return Ok(Progress::AwaitingClock) };
+            let Some(wall_time) = read_undisputed_time(&service) else { return Ok(Progress::AwaitingClock) };
+            let now = clock.lock().filter_time(wall_time, snapshot.prover().sealed_tip().header.timestamp);
             job(&service, ChainState::load(&**snapshot.view(), snapshot.tip().height)?, &snapshot, now)
         };
         match run_blocking(run_job).await {
@@ -127,10 +130,10 @@ async fn wait_for_mining_tip(chain: &ChainService) -> Arc<Snapshot> {
 }
 
 /// Returns the Unix time unless the seeds dispute it. Readiness alone would notice a step too late.
-fn read_undisputed_time(chain: &ChainService, clock: &mut MiningClock) -> Option<u64> {
+fn read_undisputed_time(chain: &ChainService) -> Option<u64> {
     let local = chain.handle.clock().take_sample();
     let clock_status = chain.handle.lock_seed_reports().classify_clock(local);
-    matches!(clock_status, ClockStatus::Confirmed | ClockStatus::Undisputed).then(|| clock.filter_time(local))
+    matches!(clock_status, ClockStatus::Confirmed | ClockStatus::Undisputed).then_some(local.unix_seconds)
 }
 
 /// Mines empty blocks in maximal timestamp steps until the clock is within one step.

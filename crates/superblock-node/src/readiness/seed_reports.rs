@@ -20,6 +20,8 @@ use crate::peer::protocol::SyncStatus;
 pub(crate) const CLOCK_TOLERANCE: Duration = Duration::from_secs(30 * 60);
 /// How long a sample confirms the local clock, even if its seed has since failed or changed its own.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(60 * 60);
+/// How long after a step of the local clock no sample gets that lifetime. The seeds may have shared the step, and be corrected first.
+const STEP_DURATION: Duration = Duration::from_secs(24 * 60 * 60);
 /// How long any other report, and a survey, counts.
 const REPORT_LIFETIME: Duration = Duration::from_secs(30);
 /// The time after a survey in which a minority's disagreeing clocks cause no further one.
@@ -44,9 +46,12 @@ impl TimeSample {
         i128::from(local.unix_seconds) - i128::from(self.unix_seconds) - i128::from(elapsed_seconds)
     }
 
-    fn confirms_time(self, local: Self) -> bool {
+    fn agrees_with(self, local: Self) -> bool {
         self.compute_skew_seconds(local).unsigned_abs() <= CLOCK_TOLERANCE.as_secs().into()
-            && local.instant <= self.instant + CONFIRMATION_LIFETIME
+    }
+
+    fn confirms_time(self, local: Self) -> bool {
+        self.agrees_with(local) && local.instant <= self.instant + CONFIRMATION_LIFETIME
     }
 }
 
@@ -64,6 +69,7 @@ pub(crate) struct SeedClaim {
 #[derive(Default)]
 struct SeedReport {
     latest_sample: Option<TimeSample>,
+    /// The last sample that agreed with the local clock while that had not stepped.
     confirming_sample: Option<TimeSample>,
     claim: Option<(Instant, SeedClaim)>,
     /// The oldest claim that the local tip had not reached when `claim` arrived.
@@ -98,6 +104,8 @@ pub(crate) struct SeedReports {
     /// The recent samples of the other outbound peers.
     discovered_samples: HashMap<PublicKey, TimeSample>,
     survey_end_time: Option<Instant>,
+    /// The local time at the last `confirming_sample` of any seed.
+    confirmed_time: Option<TimeSample>,
 }
 
 impl SeedReports {
@@ -130,10 +138,15 @@ impl SeedReports {
     }
 
     pub fn record_time(&mut self, key: PublicKey, sample: TimeSample, local: TimeSample) {
+        let has_stepped = self
+            .confirmed_time
+            .is_some_and(|time| !time.agrees_with(local) && local.instant < time.instant + STEP_DURATION);
         if let Some(report) = self.open_report(key) {
             report.latest_sample = Some(sample);
-            report.confirming_sample =
-                sample.confirms_time(local).then_some(sample).or(report.confirming_sample);
+            if sample.agrees_with(local) && !has_stepped {
+                report.confirming_sample = Some(sample);
+                self.confirmed_time = Some(local);
+            }
         } else {
             self.discovered_samples.retain(|_, older| local.instant <= older.instant + REPORT_LIFETIME);
             self.discovered_samples.insert(key, sample);
@@ -180,15 +193,13 @@ impl SeedReports {
     /// that disagree in one direction with samples no older than `maximum_age`.
     fn compare_clocks(&self, local: TimeSample, maximum_age: Duration) -> (usize, Vec<i128>) {
         let (confirming, others): (Vec<_>, Vec<_>) = self.reports.values().partition(|report| {
-            report
-                .latest_sample
-                .iter()
-                .chain(&report.confirming_sample)
-                .any(|sample| sample.confirms_time(local))
+            let recent_sample =
+                report.latest_sample.filter(|sample| local.instant <= sample.instant + REPORT_LIFETIME);
+            recent_sample.iter().chain(&report.confirming_sample).any(|sample| sample.confirms_time(local))
         });
         let samples = others.iter().filter_map(|report| report.latest_sample);
         let (ahead, behind): (Vec<_>, Vec<_>) = samples
-            .filter(|sample| local.instant <= sample.instant + maximum_age)
+            .filter(|sample| local.instant <= sample.instant + maximum_age && !sample.agrees_with(local))
             .map(|sample| sample.compute_skew_seconds(local))
             .partition(|skew_seconds| *skew_seconds > 0);
         let mut skews = std::cmp::max_by_key(ahead, behind, Vec::len);

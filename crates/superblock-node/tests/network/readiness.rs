@@ -99,6 +99,36 @@ async fn short_step_of_all_clocks_leaves_no_block_from_the_future() {
     }
 }
 
+/// Returns the lead over the true time of the blocks of a miner that starts while its clock and its seed's are 9 hours ahead.
+async fn measure_lead_of_start_during_step(has_mined_before: bool) -> u64 {
+    let chain = create_chain(100, 0);
+    let seed = TestNode::start(&chain, &[]).await;
+    let mut setup = NodeSetup::new(&chain, &[seed.address()]).change_config(|config| config.miner = MINER);
+    if has_mined_before {
+        let miner = setup.start().await;
+        miner.wait_for_mined_blocks(1).await;
+        setup = miner.stop().await;
+    }
+    seed.set_clock_offset(9 * HOUR_SECONDS);
+    let miner = setup.change_config(|config| config.clock_offset_seconds = 9 * HOUR_SECONDS).start().await;
+    miner.wait_for_mined_blocks(3).await;
+    miner.get_tip_timestamp().saturating_sub(get_unix_time())
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn restart_during_a_step_of_all_clocks_leaves_no_block_from_the_future() {
+    assert!(measure_lead_of_start_during_step(true).await < 600);
+}
+
+/// The miner has the same inputs as after an outage of 9 hours.
+#[tokio::test]
+#[should_panic(expected = "N57: ")]
+async fn first_start_during_a_step_of_all_clocks_leaves_no_block_from_the_future() {
+    let lead_seconds = measure_lead_of_start_during_step(false).await;
+    assert!(lead_seconds < 600, "N57: the tip is {lead_seconds} s ahead of the true time");
+}
+
 #[tokio::test]
 async fn slow_clock_is_reported_and_the_node_catches_up_after_its_correction() {
     let chain = create_chain(100, 10);
@@ -181,10 +211,11 @@ async fn chain_from_a_wrong_clock_is_not_vouched_for_and_is_removed_once_the_see
     assert_eq!(node.stop().await.start().await.get_tip(), get_tip(&chain));
 }
 
-/// A limit: the node cannot tell these inputs from those of `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow`,
+/// The node cannot tell these inputs from those of `kept_chain_is_restored_while_the_clocks_of_the_seeds_are_still_slow`,
 /// where hiding the kept chain would let wallets adopt less work.
 #[tokio::test]
-async fn second_clock_jump_restores_the_blocks_of_the_first_but_the_node_never_vouches_for_them() {
+#[should_panic(expected = "N21: ")]
+async fn second_clock_jump_restores_no_block_of_the_first() {
     let trunk = create_chain(100, 0);
     let (chain, future_chain) =
         (extend_chain(&trunk, 30), mine_future_chain(&trunk, 48 * HOUR_SECONDS as u64));
@@ -193,10 +224,12 @@ async fn second_clock_jump_restores_the_blocks_of_the_first_but_the_node_never_v
     node.wait_for_chain(&chain).await;
     node.set_clock_offset(48 * HOUR_SECONDS);
     node.wait_for_fault(Problem::ClockSkew).await;
-    wait_until("the node has restored the blocks", || node.get_tip() == get_tip(&future_chain)).await;
+    let restoration = node.node.handle().wait_for_snapshot(|snapshot| snapshot.tip() != get_tip(&chain));
+    let restored_snapshot = tokio::time::timeout(TIMEOUT, restoration).await.ok();
     assert!(!node.is_ready());
     node.set_clock_offset(0);
     assert_eq!(node.wait_for_ready_tip().await, get_tip(&chain));
+    assert!(restored_snapshot.is_none(), "N21: the node restored the blocks of the first jump");
 }
 
 #[tokio::test]
@@ -259,6 +292,16 @@ impl KeptChainFixture {
         let directory = &self.setup.config.data_directory;
         verify_kept_chains(directory, &StoreView::open(directory).unwrap()).len()
     }
+}
+
+/// The node has the same inputs as one whose blocks are from a clock that was 8 hours fast, and which must serve its seeds' chain.
+#[tokio::test]
+#[should_panic(expected = "N21: ")]
+async fn node_vouches_for_no_less_work_than_it_has_saved_while_all_clocks_are_slow() {
+    let fixture = KeptChainFixture::new().await;
+    let (work, saved_work) =
+        (fixture.setup.start().await.wait_for_ready_tip().await.work, get_tip(&fixture.chain).work);
+    assert!(work >= saved_work, "N21: the node vouches for work {work}, and has saved {saved_work}");
 }
 
 #[tokio::test]

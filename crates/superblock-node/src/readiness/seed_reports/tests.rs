@@ -129,6 +129,25 @@ fn seed_that_steps_its_clock_confirms_the_local_one_for_an_hour() {
 }
 
 #[test]
+fn step_that_the_seeds_have_shared_confirms_the_local_clock_only_until_their_correction() {
+    let mut fixture = Fixture::new(19);
+    let record_times = |fixture: &mut Fixture, indexes: Range<u8>, offset_seconds| {
+        let (sample, local) = (fixture.read_clock(offset_seconds), fixture.read_clock(DAY_SECONDS));
+        indexes.for_each(|index| fixture.reports.record_time(PublicKey([index; 32]), sample, local));
+    };
+    fixture.record_times(0..4, 0);
+    record_times(&mut fixture, 0..19, DAY_SECONDS);
+    assert_eq!(fixture.classify_clock(DAY_SECONDS), ClockStatus::Confirmed);
+    fixture.elapsed = 2 * REPORT_LIFETIME;
+    record_times(&mut fixture, 0..4, 0);
+    assert_eq!(fixture.classify_clock(DAY_SECONDS), ClockStatus::AwaitingSurvey);
+    record_times(&mut fixture, 4..19, 0);
+    fixture.record_survey();
+    let expected = ClockStatus::Wrong { skew_seconds: DAY_SECONDS.into(), seed_count: 19 };
+    assert_eq!(fixture.classify_clock(DAY_SECONDS), expected);
+}
+
+#[test]
 fn only_a_claim_that_stays_unreached_opposes_the_tip() {
     let mut fixture = Fixture::new(4);
     fixture.record_claims(0..2, TIP_WORK + 1, false);
