@@ -141,6 +141,11 @@ impl PeerNetwork {
         let operation = handle.progress().peer_network.begin_operation();
         loop {
             operation.record_progress();
+            while let Some(peer) =
+                self.selector.select_surplus_peer(&self.list_peers(), handle.load_snapshot().tip().work)
+            {
+                self.evict_peer(peer);
+            }
             let peers = self.list_peers();
             let dial_deadline = self.begin_dials(&peers);
             if !self.monitor.is_starting_miner() {
@@ -169,6 +174,11 @@ impl PeerNetwork {
 
     fn list_peers(&self) -> Vec<Arc<Peer>> {
         self.context.chain.handle.list_connections()
+    }
+
+    fn evict_peer(&self, peer: &Peer) {
+        self.context.chain.handle.remove_peer(peer.id);
+        peer.close(PeerError::Evicted);
     }
 
     /// Returns the time of the next call, unless an event precedes it.
@@ -486,8 +496,7 @@ impl PeerNetwork {
         let (context, relay, timeout) = (self.context.clone(), self.relay.clone(), self.config.timeout);
         let tip_work = context.chain.handle.load_snapshot().tip().work;
         if let Some(evicted) = self.selector.select_eviction(&self.list_peers(), &peer, tip_work) {
-            context.chain.handle.remove_peer(evicted.id);
-            evicted.close(PeerError::Evicted);
+            self.evict_peer(evicted);
         }
         context.chain.handle.insert_peer(peer.clone());
         tracing::debug!(%socket_address, is_outbound = peer.is_outbound(), "a peer connected");

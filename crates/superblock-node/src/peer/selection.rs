@@ -87,7 +87,7 @@ pub(super) struct PeerSelector {
     pub probed_address: Option<PeerAddress>,
     /// The connections that seeds ended and that have not been replaced.
     lost_seed_count: usize,
-    /// The listed keys that the node has dialed as a monitor. They evict no other peer, because their claims may be false.
+    /// The keys that a poll or a monitor has requested. They evict no other peer, because their claims may be false.
     requested_keys: HashSet<PublicKey>,
 }
 
@@ -295,18 +295,7 @@ impl PeerSelector {
             {
                 return duplicate.copied();
             }
-            let seed_count =
-                self.count_seeds(rivals.iter().filter_map(|peer| peer.address.as_ref()).chain([address]));
-            let get_protection = |peer: &Peer| {
-                let is_reserved =
-                    seed_count * 2 <= self.config.outbound_limit && self.count_seeds(&peer.address) > 0;
-                (is_reserved, peer.announcement.borrow().tip.work > tip_work, peer.is_leader.load(Relaxed))
-            };
-            let least_protection = rivals.iter().map(|peer| get_protection(peer)).min()?;
-            rivals
-                .into_iter()
-                .filter(|peer| get_protection(peer) == least_protection)
-                .choose(&mut rand::rng())
+            self.select_outbound_eviction(rivals, Some(address), tip_work)
         } else if rivals.len() >= self.config.inbound_limit {
             // The older half of every source keeps its slots, and any new peer gets one.
             let mut group =
@@ -316,6 +305,34 @@ impl PeerSelector {
         } else {
             None
         }
+    }
+
+    /// Returns an outbound member of `peers` that exceeds the limit. A requested peer does not count while it claims more work.
+    pub fn select_surplus_peer<'a>(&self, peers: &'a [Arc<Peer>], tip_work: Work) -> Option<&'a Arc<Peer>> {
+        let is_requested = |peer: &Peer| peer.get_key().is_some_and(|key| self.requested_keys.contains(&key));
+        let rivals = Vec::from_iter(peers.iter().filter(|peer| {
+            peer.is_outbound() && !(is_requested(peer) && peer.announcement.borrow().tip.work > tip_work)
+        }));
+        (rivals.len() > self.config.outbound_limit)
+            .then(|| self.select_outbound_eviction(rivals, None, tip_work))?
+    }
+
+    /// Returns one of the least protected `rivals`, beside which the node may have connected to `new_address`.
+    fn select_outbound_eviction<'a>(
+        &self,
+        rivals: Vec<&'a Arc<Peer>>,
+        new_address: Option<&PeerAddress>,
+        tip_work: Work,
+    ) -> Option<&'a Arc<Peer>> {
+        let seed_count =
+            self.count_seeds(rivals.iter().filter_map(|peer| peer.address.as_ref()).chain(new_address));
+        let get_protection = |peer: &Peer| {
+            let is_reserved =
+                seed_count * 2 <= self.config.outbound_limit && self.count_seeds(&peer.address) > 0;
+            (is_reserved, peer.announcement.borrow().tip.work > tip_work, peer.is_leader.load(Relaxed))
+        };
+        let least_protection = rivals.iter().map(|peer| get_protection(peer)).min()?;
+        rivals.into_iter().filter(|peer| get_protection(peer) == least_protection).choose(&mut rand::rng())
     }
 
     /// Bans the key of an outbound peer or the IP address of an inbound peer. Loopback is exempt,
@@ -424,6 +441,22 @@ mod tests {
     fn one_network_group_gets_one_outbound_slot() {
         let mut selector = create_selector(1, (0..100).map(|index| [30, 0, index, 1]));
         assert_eq!(begin_dials(&mut selector, Instant::now()).len(), 2);
+    }
+
+    #[test]
+    fn requested_peers_exceed_the_outbound_limit_only_while_they_claim_more_work() {
+        let (mut selector, mut peers) = (create_selector(0, std::iter::empty()), Vec::new());
+        for index in 1..=29 {
+            let address = PeerAddress::new(PublicKey([index; 32]), ([30, index, 0, 1], 1).into());
+            assert!(index <= 8 || selector.begin_requested_dial(&address, &peers, Instant::now()));
+            peers.push(create_peer(index.into(), [30, index, 0, 1], Some(address)));
+        }
+        peers.iter().for_each(|peer| peer.announcement.send_modify(|claim| claim.tip.work = 2));
+        assert!(selector.select_surplus_peer(&peers, 1).is_none());
+        while let Some(id) = selector.select_surplus_peer(&peers, 2).map(|peer| peer.id) {
+            peers.retain(|peer| peer.id != id);
+        }
+        assert_eq!(peers.len(), 8);
     }
 
     #[test]
