@@ -67,7 +67,7 @@ and none for an hour after a fast delivery. The first of 8 followers has the blo
 - A catch-up's private memory peaks at 55 to 75 MB, instead of 11 to 15 MB.
 - Until a node has measured its link, an outbound source that sends 24 kB/s keeps its requests. At first an inbound one did too, and small blocks never measured the link. So a peer that announced first and sent 30 kB/s of other messages held a block for 10.1 s, against 0.2 s before the table. Now it needs 128 kB/s, and a repetition that is answered at once counts as a measurement: the same peer costs 0.4 to 1.0 s. In 297 random runs against 20 slow and erratic peers, the longest catch-up took 40 s.
 - An outbound peer could still hold two blocks for 10 s each. Now a second source sends a probe of 4 KiB after 0.3 s. If that takes under 16 ms beyond the round trip, the limit rises to 128 kB/s, and the same peer costs 0.5 to 3.4 s.
-  Probing every download cost 1.12 and 1.16 times the bytes in two tests, so headers and links that two sources have shown to be slow get none. Two colluding outbound peers can therefore still lower the limit.
+  Probing every download cost 1.12 and 1.16 times the bytes in two tests, so headers and links that two sources have shown to be slow get none. Two colluding outbound peers could therefore still lower the limit ([K30](bugs/k30-colluding-outbound-peers.md)).
 - A download receives 1.0 to 1.05 times its bytes on a slow link. A node that follows a network with 0.5 Mbit/s of transactions of 2 KiB received 1.9 times the blocks' bytes at 2 Mbit/s
   and 1.7 times at 1 Mbit/s, in one run each, because [each push link carried them](transaction-relay.md#a-slow-downlink). With 0.4.0 it was 2.7 times, and the node at 1 Mbit/s was unready for 34% of the time instead of never. It now has [one supplier](transaction-relay.md#one-supplier).
 - The case `stalling_peers_hold_staging_lock` stops at its precondition: its peers stall only in the second pass, which no longer exists for its fork.

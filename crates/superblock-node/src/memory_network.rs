@@ -60,7 +60,7 @@ pub fn mine_blocks(base: &MemoryChain, block_count: u64, byte_count: usize) -> M
 
 /// A bottleneck that connections share equally, in each direction.
 pub struct MemoryLink {
-    bytes_per_second: u64,
+    bytes_per_second: AtomicU64,
     /// When each direction has sent its queue.
     idle_times: [Mutex<Instant>; 2],
     received_byte_count: AtomicU64,
@@ -69,7 +69,15 @@ pub struct MemoryLink {
 impl MemoryLink {
     pub fn new(bytes_per_second: u64) -> Arc<Self> {
         let idle_times = [(); 2].map(|()| Mutex::new(Instant::now()));
-        Arc::new(Self { bytes_per_second, idle_times, received_byte_count: AtomicU64::new(0) })
+        Arc::new(Self {
+            bytes_per_second: bytes_per_second.into(),
+            idle_times,
+            received_byte_count: AtomicU64::new(0),
+        })
+    }
+
+    pub fn set_rate(&self, bytes_per_second: u64) {
+        self.bytes_per_second.store(bytes_per_second, Relaxed);
     }
 
     /// Returns the bytes that have crossed the link towards the node.
@@ -81,7 +89,8 @@ impl MemoryLink {
     fn queue_bytes(&self, byte_count: usize, is_to_node: bool) -> Instant {
         self.received_byte_count.fetch_add(byte_count as u64 * u64::from(is_to_node), Relaxed);
         let mut idle_time = self.idle_times[usize::from(is_to_node)].lock();
-        let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+        let duration =
+            Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second.load(Relaxed) as f64);
         *idle_time = Instant::now().max(*idle_time) + duration;
         *idle_time
     }
@@ -94,7 +103,7 @@ async fn forward_bytes(
     is_to_node: bool,
 ) {
     // A timer has a resolution of 1 ms, so a packet of a fast link holds the bytes of 10 ms.
-    let rate = links.iter().map(|link| link.bytes_per_second).min().unwrap_or(UNLIMITED_RATE);
+    let rate = links.iter().map(|link| link.bytes_per_second.load(Relaxed)).min().unwrap_or(UNLIMITED_RATE);
     let mut buffer = vec![0; (rate as usize / 100).clamp(500, BUFFER_LENGTH)];
     let (sender, mut packets) = mpsc::unbounded_channel();
     let send_packets = async move {

@@ -157,6 +157,11 @@ impl Peer {
         self.close_reasons.try_send(reason).ok();
     }
 
+    /// Holds before the end of the connection answers any request with `Unavailable`.
+    pub fn is_closed(&self) -> bool {
+        self.requests.is_closed()
+    }
+
     pub async fn wait_until_closed(&self) {
         self.requests.closed().await;
     }
@@ -214,6 +219,7 @@ impl ConnectionDriver {
             result = exchange.write_messages(link.writer, feeds, &mut self.requests, responses) => result,
             result = exchange.enforce_timeouts() => result,
         };
+        self.requests.close();
         let Err(error) = result;
         error
     }

@@ -130,9 +130,13 @@ impl Driver {
                 drop(self.repairs.insert(self.table.begin_repair(*plan), sender))
             }
             Event::Answered(tag, response) => {
-                self.peers
-                    .get(&tag.peer_id)
-                    .inspect(|peer| self.table.record_bytes(peer.id, peer.count_received_bytes()));
+                if let Some(peer) = self.peers.get(&tag.peer_id) {
+                    self.table.record_bytes(peer.id, peer.count_received_bytes());
+                    // That is no refusal, which would end the download before `Event::Disconnected` arrives.
+                    if matches!(response, PeerResponse::Unavailable) && peer.is_closed() {
+                        self.table.record_disconnection(peer.id);
+                    }
+                }
                 self.table.record_response(tag, response);
             }
             Event::Validated(download_id, results) => self.table.record_validation(download_id, results),

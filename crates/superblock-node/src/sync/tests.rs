@@ -209,6 +209,40 @@ async fn silent_or_slow_first_announcer_delays_a_block_by_a_bounded_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn colluding_outbound_peers_delay_a_block_by_a_bounded_time() {
+    let mut chain = create_genesis(8);
+    let (node, honest) = (MemoryNode::start(&chain, UNLIMITED_RATE, |_| {}), MockPeer::new(&chain));
+    let colluders = [(); 2]
+        .map(|()| MockPeer { round_trip: Duration::from_millis(10), ..create_peer(&chain, true, 26_000) });
+    join_all(colluders.iter().chain([&honest]).map(|peer| node.connect(peer))).await;
+    let mut durations = Vec::new();
+    for _ in 0..8 {
+        chain = mine_blocks(&chain, 1, FULL);
+        colluders.iter().chain([&honest]).for_each(|peer| peer.replace_chain(&chain));
+        durations.push(node.wait_for_chain(&chain).await);
+        sleep(Duration::from_secs(30)).await;
+    }
+    assert!(durations.iter().all(|duration| duration.as_secs() < 5), "durations is {durations:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_that_becomes_slow_does_not_delay_a_short_catch_up() {
+    let genesis = create_genesis(300_000);
+    let (node, chain) =
+        (MemoryNode::start(&genesis, UNLIMITED_RATE, |_| {}), mine_blocks(&genesis, 300_000, 0));
+    let peers = [(); 3].map(|()| MockPeer {
+        has_marker: true,
+        round_trip: Duration::from_millis(2),
+        ..create_peer(&chain, true, 100_000)
+    });
+    join_all(peers.iter().map(|peer| node.connect(peer))).await;
+    sleep(Duration::from_secs(2)).await;
+    peers[0].uplink.set_rate(6000);
+    let seconds_without_it = count_header_bytes(300_000) as f64 / 200_000.0;
+    assert_below(Duration::from_secs(2) + node.wait_for_chain(&chain).await, 1.4 * seconds_without_it);
+}
+
+#[tokio::test(start_paused = true)]
 async fn hostile_sources_that_come_first_do_not_stall_a_catch_up() {
     let genesis = create_genesis(20_100);
     let chain = mine_blocks(&mine_blocks(&mine_blocks(&genesis, 10_000, 8), 40, FULL), 10_000, 0);
@@ -320,6 +354,22 @@ async fn headers_of_a_deep_fork_cross_the_link_once() {
     connect_peers(&node, &MockPeer::new(&chain), 4).await;
     node.wait_for_chain(&chain).await;
     assert_byte_ratio(&node, count_header_bytes(20_002), 1.1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_of_a_fork_continues_after_each_outage_of_the_link() {
+    let trunk = mine_blocks(&create_genesis(200), 100, 0);
+    let (old_chain, chain) = (mine_blocks(&trunk, 59, 0), mine_blocks(&trunk, 60, FULL));
+    let (node, seed) = (MemoryNode::start(&old_chain, 500_000, |_| {}), MockPeer::new(&chain));
+    // The blocks take 31 s.
+    for _ in 0..3 {
+        let peers = join_all((0..3).map(|_| node.connect(&seed))).await;
+        sleep(Duration::from_secs(15)).await;
+        peers.iter().for_each(|peer| peer.close(PeerError::Evicted));
+        sleep(Duration::from_secs(60)).await;
+    }
+    assert_eq!(node.get_tip(), chain.state().tip().to_reference());
+    assert_byte_ratio(&node, 60 * FULL, 1.25);
 }
 
 #[tokio::test(start_paused = true)]

@@ -169,10 +169,10 @@ impl Table {
 
     fn join_download(&mut self, peer_id: PeerId, download_id: DownloadId) {
         self.leave_download(peer_id);
-        let (stored_work, sources) = (
-            self.context.stored_work,
-            &mut self.downloads.get_mut(&download_id).expect("the caller has found it").sources,
-        );
+        let download = self.downloads.get_mut(&download_id).expect("the caller has found it");
+        // An inbound peer could otherwise end the wait by joining and leaving.
+        download.suspension_deadline.take_if(|_| self.context.peers[&peer_id].is_outbound);
+        let (stored_work, sources) = (self.context.stored_work, &mut download.sources);
         let needs_leader = sources.leader_id.is_none() || !sources.has_outbound_member(&self.context.peers);
         let peer = self.context.get_peer_mut(peer_id);
         (peer.download_id, peer.initial_work) = (Some(download_id), stored_work);

@@ -66,6 +66,8 @@ pub(super) struct Download {
     /// The first validated block that is not stored.
     first_new_block: Option<BlockReference>,
     pub deferral: Option<Deferral>,
+    /// When it ends unless a source joins, after its last outbound one was lost.
+    pub suspension_deadline: Option<Instant>,
     /// Whether only the commit of the staged blocks remains.
     pub is_ending: bool,
     pub has_store_error: bool,
@@ -113,6 +115,7 @@ impl Download {
             replacing_block: None,
             first_new_block: None,
             deferral: None,
+            suspension_deadline: None,
             is_ending: false,
             has_store_error: false,
         }
@@ -180,11 +183,19 @@ impl Download {
         self.start_write(context);
         if !self.is_validating && !self.is_writing {
             let request = self.find_needed_request();
-            self.is_ending |=
-                request.is_none_or(|request| !self.sources.has_source(&context.peers, &request));
+            let is_suspended = self.suspension_deadline.is_some_and(|time| context.now < time)
+                && self.has_uncommittable_progress(context);
+            self.is_ending |= request
+                .is_none_or(|request| !is_suspended && !self.sources.has_source(&context.peers, &request));
             self.start_write(context);
         }
         !self.is_ending || self.is_writing
+    }
+
+    /// Returns whether it has blocks or a deep fork's headers that are too light to be committed, so that its end would lose them.
+    pub fn has_uncommittable_progress(&self, context: &Context) -> bool {
+        (self.staged_tip != self.base || self.replacing_block.is_some())
+            && self.staged_tip.work <= context.stored_work
     }
 
     /// Returns whether the store has obtained the blocks in another way.

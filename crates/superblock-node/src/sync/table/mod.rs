@@ -35,6 +35,8 @@ use crate::{
 /// The memory limits that the downloads with an outbound source share, and the others, in bytes.
 const OUTBOUND_MEMORY_LIMIT: u64 = 24 << 20;
 const INBOUND_MEMORY_LIMIT: u64 = 8 << 20;
+/// How long a fork's download outlasts an outage of the link.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(180);
 
 pub(super) type PeerId = u64;
 /// A lower one is older.
@@ -135,6 +137,8 @@ struct PeerState {
     /// The hash that each download expects in the response to the pending comparison.
     comparison: Option<Vec<(DownloadId, Hash)>>,
     failure_count: u32,
+    /// The probes since the last one that it answered in time.
+    failed_probe_count: u32,
     /// The claim that failed or was deferred last, and the end of its backoff.
     failed_claim: BlockReference,
     retry_time: Instant,
@@ -256,6 +260,7 @@ impl Table {
             assignment_time: now,
             comparison: None,
             failure_count: 0,
+            failed_probe_count: 0,
             retry_time: now,
             deferred_timestamp: 0,
             close_reason: None,
@@ -271,6 +276,24 @@ impl Table {
     }
 
     pub fn record_disconnection(&mut self, peer_id: PeerId) {
+        let peer = self.context.peers.get(&peer_id);
+        let download_id = peer.filter(|peer| peer.is_outbound).and_then(|peer| peer.download_id);
+        self.remove_peer(peer_id);
+        if let Some(download) = download_id.and_then(|id| self.downloads.get_mut(&id))
+            && !download.sources.has_outbound_member(&self.context.peers)
+            && download.has_uncommittable_progress(&self.context)
+        {
+            download.suspension_deadline = Some(self.context.now + SUSPENSION_TIMEOUT);
+            // Each holds memory and disk space, so only the one with the most blocks waits.
+            let mut suspended =
+                Vec::from_iter(self.downloads.values_mut().filter(|it| it.suspension_deadline.is_some()));
+            suspended
+                .sort_by_key(|download| (download.staged_byte_count, download.headers.validated_tip.work));
+            suspended.into_iter().rev().skip(1).for_each(|download| download.suspension_deadline = None);
+        }
+    }
+
+    fn remove_peer(&mut self, peer_id: PeerId) {
         for download in self.downloads.values_mut() {
             download.remove_source(&self.context.peers, peer_id);
         }
@@ -416,6 +439,7 @@ impl Table {
         let commit_times = self.downloads.values().filter_map(|download| download.get_commit_time(context));
         let probe_times =
             self.downloads.values().filter_map(|download| Some(download.plan_probe(context)?.0));
+        let suspension_times = self.downloads.values().filter_map(|download| download.suspension_deadline);
         let get_peer_time = |peer: &PeerState| {
             peer.close_reason.as_ref().map(|_| context.now).or(peer.get_assignment_time(context))
         };
@@ -426,6 +450,7 @@ impl Table {
             .chain(stall_times)
             .chain(commit_times)
             .chain(probe_times)
+            .chain(suspension_times.filter(|time| *time > context.now))
             .min();
         (std::mem::take(&mut self.context.actions), next_time)
     }
@@ -435,7 +460,7 @@ impl Table {
         for (peer_id, reason) in
             Vec::from_iter(peers.filter_map(|(id, peer)| Some((*id, peer.close_reason.take()?))))
         {
-            self.record_disconnection(peer_id);
+            self.remove_peer(peer_id);
             self.context.actions.push(Action::Close(peer_id, reason));
         }
     }

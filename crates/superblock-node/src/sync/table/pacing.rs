@@ -13,7 +13,7 @@ const WINDOW_DURATION: Duration = Duration::from_secs(2);
 /// The window's greatest growth per round trip, because one short response can arrive in a burst.
 const MAXIMUM_GROWTH: f64 = 8.0;
 /// Fewer bytes say little about a link's rate.
-const SAMPLE_BYTE_COUNT: u64 = 64 << 10;
+pub(super) const SAMPLE_BYTE_COUNT: u64 = 64 << 10;
 /// In bytes per second: the range and the initial value of [`MinimumRate`]. A full block takes 2, 11 and 170 s at these.
 const HIGHEST_RATE: f64 = 128e3;
 const INITIAL_RATE: f64 = 24e3;
@@ -28,6 +28,8 @@ const MAXIMUM_CREDIT: Duration = Duration::from_secs(1);
 const REPETITION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a download waits for a response before its first probe of the link. Each later wait is eight times as long.
 const PROBE_DELAY: Duration = Duration::from_millis(300);
+/// The least wait on a link that two sources have shown to be slow, where each probe delays the blocks.
+const LIMITED_PROBE_DELAY: Duration = Duration::from_secs(2);
 /// The time besides the round trip in which the 4 KiB of a probe show a link with twice [`HIGHEST_RATE`].
 const PROBE_DURATION: Duration = Duration::from_millis(16);
 
@@ -148,28 +150,36 @@ impl Pacer {
     /// Returns when another source should send a probe, if the oldest awaited request was sent at `request_time`.
     pub fn get_probe_time(&self, request_time: Instant, minimum_rate: &MinimumRate) -> Option<Instant> {
         let start_time = self.probe.map_or(request_time, |(_, time)| time.max(request_time));
-        let is_needed =
-            minimum_rate.get_rate(true) < HIGHEST_RATE && !matches!(minimum_rate, MinimumRate::Limited(_));
-        is_needed.then(|| start_time + self.probe_delay)
+        // Two colluding sources can be slow together, so neither a stall nor a limited rate is final.
+        let is_limited = matches!(minimum_rate, MinimumRate::Limited(_));
+        let delay = if is_limited { self.probe_delay.max(LIMITED_PROBE_DELAY) } else { self.probe_delay };
+        (minimum_rate.get_rate(true) < HIGHEST_RATE || self.stall_count > 0).then(|| start_time + delay)
     }
 
     pub fn record_probe(&mut self, index: u64, now: Instant) {
         (self.probe, self.probe_delay) = (Some((index, now)), 8 * self.probe_delay);
     }
 
-    /// Raises `minimum_rate` if `index` is that of the probe, and its response took hardly more than `round_trip`.
+    /// Raises `minimum_rate` and returns true if `index` is that of the probe, and its response took hardly more than `round_trip`.
     pub fn record_probe_response(
-        &self,
+        &mut self,
         index: u64,
         round_trip: Duration,
         minimum_rate: &mut MinimumRate,
         now: Instant,
-    ) {
-        if self.probe.is_some_and(|(probe_index, time)| {
+    ) -> bool {
+        let is_timely = self.probe.is_some_and(|(probe_index, time)| {
             probe_index == index && now <= time + round_trip + PROBE_DURATION
-        }) {
-            *minimum_rate = MinimumRate::Shown(HIGHEST_RATE);
+        });
+        if is_timely {
+            // A second slow source gets no time of its own on a link that is known to be fast.
+            if self.stall_count > 0 {
+                self.progress_time = now - MAXIMUM_SILENCE - MAXIMUM_CREDIT;
+            }
+            (*minimum_rate, self.probe_delay) = (MinimumRate::Shown(HIGHEST_RATE), PROBE_DELAY);
+            (self.stall_count, self.repetition_time) = (0, None);
         }
+        is_timely
     }
 
     pub fn record_stall(&mut self, now: Instant) {

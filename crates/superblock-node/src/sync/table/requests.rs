@@ -72,12 +72,20 @@ impl Download {
                 self.abandon_requests(peer_id);
             }
         }
+        if self.list_open_requests().next().is_none()
+            && let Some(&SentRequest { peer_id, time, .. }) =
+                self.sources.find_overtaken_request(&context.peers, context.now)
+        {
+            self.sources.record_wasted_time(&context.peers, peer_id, context.now - time);
+            self.abandon_requests(peer_id);
+        }
         if let Some((_, peer_id)) = self.plan_probe(context).filter(|(time, _)| *time <= context.now) {
             // The short response updates the peer's round trip.
             let [_, index] = [1, MAXIMUM_HASH_COUNT].map(|count| {
                 context.send_request(peer_id, Some(self.id), PeerRequest::Hashes(vec![0; count]))
             });
             self.pacer.record_probe(index, context.now);
+            context.get_peer_mut(peer_id).failed_probe_count += 1;
         }
         while !self.is_ending {
             let choose_source = |request| {
@@ -132,7 +140,8 @@ impl Download {
         (self.sources.members.len() > 1).then(|| self.pacer.get_stall_time(latency, &context.minimum_rate))
     }
 
-    /// Returns the time of the next probe, and the nearest idle outbound source, while an outbound one owes bodies.
+    /// Returns the time of the next probe, and the idle outbound source for it, while an outbound one owes bodies. Sources that
+    /// have failed fewer probes come first, because the nearest may collude with the slow one.
     pub fn plan_probe(&self, context: &Context) -> Option<(Instant, PeerId)> {
         let is_suspect = |sent: &&SentRequest| {
             matches!(sent.request, PeerRequest::Bodies(_)) && context.peers[&sent.peer_id].is_outbound
@@ -140,8 +149,12 @@ impl Download {
         let request_time = self.sources.list_awaited_requests().find(is_suspect)?.time;
         let time = self.pacer.get_probe_time(request_time, &context.minimum_rate)?;
         let is_idle = |id: &&PeerId| context.peers[id].is_outbound && context.peers[id].pending_weight == 0;
-        let peer_id =
-            self.sources.members.keys().filter(is_idle).min_by_key(|id| context.peers[id].round_trip)?;
+        let peer_id = self
+            .sources
+            .members
+            .keys()
+            .filter(is_idle)
+            .min_by_key(|id| (context.peers[id].failed_probe_count, context.peers[id].round_trip))?;
         Some((time, *peer_id))
     }
 
@@ -182,8 +195,15 @@ impl Download {
 
     pub fn record_response(&mut self, context: &mut Context, tag: RequestTag, response: PeerResponse) {
         let index = tag.index;
-        if let (Some(peer), PeerResponse::Hashes(_)) = (context.peers.get(&tag.peer_id), &response) {
-            self.pacer.record_probe_response(index, peer.round_trip, &mut context.minimum_rate, context.now);
+        if let (Some(peer), PeerResponse::Hashes(_)) = (context.peers.get_mut(&tag.peer_id), &response)
+            && self.pacer.record_probe_response(
+                index,
+                peer.round_trip,
+                &mut context.minimum_rate,
+                context.now,
+            )
+        {
+            peer.failed_probe_count = 0;
         }
         let Some(sent) = self.sources.requests.extract_if(.., |sent| sent.index == index).next() else {
             return;

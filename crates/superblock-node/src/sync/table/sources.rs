@@ -8,7 +8,7 @@ use std::{
 use superblock_chain::payload::MAXIMUM_PAYLOAD_BYTES;
 use tokio::time::Instant;
 
-use super::{PeerId, Peers};
+use super::{PeerId, Peers, pacing::SAMPLE_BYTE_COUNT};
 use crate::peer::protocol::{MAXIMUM_PENDING_WEIGHT, PeerRequest};
 
 pub(super) const RESPONSE_LIMIT: u64 = MAXIMUM_PAYLOAD_BYTES as u64;
@@ -19,6 +19,8 @@ const MAXIMUM_QUEUE_DURATION: Duration = Duration::from_secs(1);
 const MAXIMUM_QUEUE_FACTOR: u64 = 16;
 /// A source at one of its limits is awaited if the others are this many times slower. They would hold up the later blocks.
 const BUSY_FACTOR: u32 = 2;
+/// A source loses its requests once an idle one could have answered all of them this many times since the oldest was sent.
+const OVERTAKING_FACTOR: u32 = 3;
 /// A repair does not know which peers have its blocks, so it asks inbound ones last.
 const REPAIR_HANDICAP: Duration = Duration::from_secs(600);
 
@@ -37,6 +39,10 @@ pub(super) struct Source {
 impl Source {
     pub fn has_refused(&self) -> bool {
         !self.refusals.is_empty()
+    }
+
+    fn estimate_duration(&self, byte_count: u64) -> Duration {
+        self.sample_duration.mul_f64(byte_count as f64 / self.sample_byte_count.max(1) as f64)
     }
 }
 
@@ -129,18 +135,16 @@ impl Sources {
             let (peer, source) = (&peers[&id], &self.members[&id]);
             let queue = self.requests.iter().filter(|sent| sent.peer_id == id);
             let queued_byte_count: u64 = queue.map(|sent| sent.expected_byte_count).sum();
-            let estimate_duration = |byte_count| {
-                source.sample_duration.mul_f64(byte_count as f64 / source.sample_byte_count.max(1) as f64)
-            };
             let is_busy = peer.pending_weight + request.get_weight(peer.has_marker) > MAXIMUM_PENDING_WEIGHT
                 || queued_byte_count > MAXIMUM_QUEUE_FACTOR * source.sample_byte_count
-                || estimate_duration(queued_byte_count) > MAXIMUM_QUEUE_DURATION;
+                || source.estimate_duration(queued_byte_count) > MAXIMUM_QUEUE_DURATION;
             let waiting_time = self
                 .requests
                 .iter()
                 .find(|sent| sent.peer_id == id)
                 .map_or(Duration::ZERO, |sent| now - sent.time);
-            let delay = waiting_time.max(peer.round_trip + estimate_duration(queued_byte_count + byte_count));
+            let delay =
+                waiting_time.max(peer.round_trip + source.estimate_duration(queued_byte_count + byte_count));
             let handicap = if peer.is_outbound { Duration::ZERO } else { self.inbound_handicap };
             let is_leader = names_chain && self.leader_id == Some(id);
             (
@@ -156,6 +160,24 @@ impl Sources {
 
     pub fn list_awaited_requests(&self) -> impl Iterator<Item = &SentRequest> {
         self.requests.iter().filter(|sent| !sent.is_abandoned)
+    }
+
+    /// Returns the oldest awaited request, if an idle source has shown meanwhile that it is much faster than that request's.
+    /// The slow source's responses may be just frequent enough to prevent a stall.
+    pub fn find_overtaken_request(&self, peers: &Peers, now: Instant) -> Option<&SentRequest> {
+        let oldest = self.list_awaited_requests().next()?;
+        let queue = self.list_awaited_requests().filter(|sent| sent.peer_id == oldest.peer_id);
+        let byte_count = queue.map(|sent| sent.expected_byte_count).sum();
+        let is_faster = |id: PeerId| {
+            let (peer, source) = (&peers[&id], &self.members[&id]);
+            peer.pending_weight == 0
+                && source.sample_byte_count >= SAMPLE_BYTE_COUNT
+                && source.response_time.is_some_and(|time| time > oldest.time + MAXIMUM_QUEUE_DURATION)
+                && now
+                    > oldest.time
+                        + OVERTAKING_FACTOR * (peer.round_trip + source.estimate_duration(byte_count))
+        };
+        self.list_candidates(peers, &oldest.request).any(is_faster).then_some(oldest)
     }
 
     /// Records that the response to `sent` had `byte_count` bytes.
