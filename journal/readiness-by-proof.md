@@ -76,6 +76,8 @@ Two majorities of the list overlap, so one answer comes from a peer that has the
 | A miner with a recent tip needs no answer. | A restored machine's clock can show the time of its backup, and be corrected later. | It mines, but polls anyway, and stops if the tip becomes old first. |
 | A flag turns the rule off. | It stays in the configuration until the next restore. | `trusted_tip` names one hash. |
 
+[Later rules](miner-evidence.md) replace those for miners, and end the price and the limits that follow.
+
 **The price.** Of three listed nodes, a miner with an old tip needs both others. If one is dead, the operator must act.
 
 **Limits.** A miner that has lost its whole disk and has no list knows no peer, and listens only for 4 s. A key with several machines is heard if any of them answers.
@@ -94,7 +96,7 @@ The price: a pause of 2 s, instead of 2.75 s, can end the lease.
 
 **A step of all clocks (N41).** No seed disputes it, so the miner filled 9 hours, and after the correction every tip was in the future. Setting those blocks aside was rejected:
 wallets accept a day of skew and may have confirmed them, and a node cannot tell them from valid blocks under a slow clock ([N21](bugs/n21-deleted-valid-blocks.md)).
-The miner instead keeps its earlier time for 10 minutes after a step ahead, since an early timestamp is always valid. A longer step, or a start during one, still stops the network until the clock reaches the blocks.
+The miner instead keeps its earlier time for 10 minutes after a step ahead, since an early timestamp is always valid. A longer step, or a start during one, still stopped the network until the clock reached the blocks ([N57](bugs/n57-start-during-clock-step.md)).
 
 **The rate after an outage (N42).** The miner took its rate from the first difficulty that it saw, which the gap had lowered fifteenfold. Reading it before the gap is filled
 fails for a second miner, and for a restart during the recovery. It now takes the highest difficulty among the recent blocks with a maximal timestamp step: 29.9 hashes an interval after the outage, against 30 before.

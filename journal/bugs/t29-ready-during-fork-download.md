@@ -29,7 +29,7 @@ At 24 kbit/s a node was still ready for 6 s in one run. Requests for headers lef
 They now leave in order, and fill at most about 6 s of the link: `requests_get_their_slots_in_order`, `slow_link_gets_the_requests_of_six_seconds`.
 
 **Tests.** `starting_node_awaits_the_whole_download_if_half_of_its_seeds_claim_more_work`, `ready_node_becomes_unready_while_a_seed_delivers_the_headers_of_a_deep_fork`,
-`headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time`, `ready_miner_names_a_deep_fork_and_mines_during_its_download_and_is_then_ready_on_it`. Case: `ready_during_deep_fork_download`.
+`headers_of_a_deep_fork_renew_the_claim_of_a_seed_for_a_bounded_time`, `ready_miner_names_a_deep_fork_and_mines_nothing_during_its_download_and_is_then_ready_on_it`. Case: `ready_during_deep_fork_download`.
 
 | node | link | ready on the fork after its first 5 s, before | now | syncs that adopted it, before | now |
 |---|---|---|---|---|---|

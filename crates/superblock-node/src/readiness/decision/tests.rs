@@ -252,6 +252,17 @@ fn unproved_claim_costs_one_wait_although_it_rises_reconnects_or_new_blocks_arri
     }
 }
 
+/// The claim is true, but its proof has not arrived yet.
+#[test]
+#[should_panic(expected = "K4: ")]
+fn unproved_heavier_fork_ends_readiness() {
+    let stage = Simulation::with_claimant(PeerKind::Seed, true).step(None);
+    assert!(
+        stage.is_some(),
+        "K4: the node is ready with work {TIP_WORK}, and an honest seed has {CLAIMED_WORK}"
+    );
+}
+
 #[test]
 fn cheap_deep_fork_delays_a_start_for_a_bounded_time_and_ends_no_readiness() {
     for (kind, is_ready, expected_seconds) in [

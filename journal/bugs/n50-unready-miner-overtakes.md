@@ -1,0 +1,21 @@
+# N50: a miner overtook the heavier chain that it was downloading
+
+Found by a model that tested partitions and wrote none of the node.
+
+**Symptom.** After a partition, the heavier side's blocks arrived more slowly than the other side's miner mined. It overtook them, and a payment with over 130 confirmations was reorged.
+Case: `unready_miner_reverses_stable_payment`.
+
+**Cause.** A running miner continued on purpose while a proved chain kept its node unready, so that a peer which repeats blocks could not stop it.
+
+**Fix.** Every miner stops for a proved chain. It continues only after 5 minutes in which neither a new header nor a new block has arrived, which still bounds that peer.
+
+**The same mistake elsewhere.** Three more ways to overtake stable blocks were closed, all found by reading:
+
+- The 5 minutes ran during the download of an audited fork's headers.
+- A fork counted as deep only by the local chain. One that replaces 20 blocks with 45 has stable blocks of its own, and leads by fewer than k.
+- A fork that became deep after its headers were validated was never recorded.
+
+**Tests.** `ready_miner_names_a_deep_fork_and_mines_nothing_during_its_download_and_is_then_ready_on_it`, `distant_chain_stops_any_miner_until_its_download_has_stalled`,
+`miner_waits_while_new_headers_of_an_audited_fork_arrive`, `ready_node_becomes_unready_for_an_inbound_fork_that_has_stable_blocks_of_its_own`, `fork_that_becomes_deep_during_its_download_ends_readiness`.
+
+**Cost.** A peer that really has a heavier deep fork can stop the miners while it sends one new block every 3 minutes. One with 80% of such a fork's work can stop them for 3 minutes a day. An unproved claim stops no running miner.

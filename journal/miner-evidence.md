@@ -1,0 +1,38 @@
+# When a miner may extend an old tip
+
+## Problem
+
+A miner with an old tip fills the gap with cheap blocks within seconds, and so outmines any blocks that it lacks. The rules of [0.5.0](readiness-by-proof.md#an-old-disk) failed in both directions.
+A miner that knew no peer, or that two new nodes followed, reversed a stable payment ([N49](bugs/n49-restored-miner-without-peers.md)). And one dead node of three stopped it for ever ([N58](bugs/n58-dead-node-stops-miner.md)).
+
+The two conflict. With its own vote, a restored miner and one lagging node are a majority of three, which 0.5.0 had excluded. And a new node that has copied the miner's chain answers a poll exactly like one that has followed the network.
+
+## Decision
+
+The miner asks whether its disk is known to be old. `restore` leaves the empty file `node.restored`, which the node deletes once it is ready with a recent tip.
+
+| miner with an old tip | needs, or else `trusted_tip` | with one dead node of three |
+|---|---|---|
+| restored | every voter | waits for the operator, who has just run `restore` |
+| not restored | over half of the voters, itself included if listed, and 60 s for the rest | mines after 64 s |
+| without known peers, not restored | the blocks of a peer that was ready, with more work, when it connected | |
+
+## Options
+
+These were compared by argument, and against the cases of both bugs.
+
+| option | why not |
+|---|---|
+| Every miner counts its own vote. | A restored miner, one lagging node and 60 s of partition would reverse a payment that 0.5.0 kept. |
+| A miner votes only if its directory shows that it has run there. | A new network's miner has a fresh copy of the history, so one dead node would stop its first start. |
+| Discount a voter that was seen with less work. | A new node downloads 20,000 blocks between two polls, and a restart of the miner forgets it. Inbound connections show it in time, but have no key, so anybody could discount every voter. |
+| A peer states where it got its tip. | It needs a new message, and nodes of 0.4.0 and 0.5.0 would state nothing. |
+| Listen for longer than 4 s. | The link can be down for longer still. |
+| Without known peers, only `trusted_tip`. | A miner that lost its disk, and whose followers bring the blocks at once, would wait although nothing is in doubt. |
+| Any newer blocks release such a miner. | A new node with a slightly later copy of the history would. It is not ready before it meets the miner. |
+| Wait only after `restore`. | A lone miner that is installed again from the original history would still reverse payments. |
+
+## Limits
+
+A miner whose old disk was not made by `restore` has the files of a new network's miner, and votes like one. The ready peer that releases a miner without known peers may itself lag.
+A hostile peer needs neither: it can mine the gap itself.
