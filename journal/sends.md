@@ -33,3 +33,4 @@ and a Python task that has not started runs no code. The rule deleted Python's r
 The lock file was also a second copy of the withdrawals. Without it, a state that is restored while no client is open has its old sends again, as a restore of both files had in 0.4.0,
 and a new client takes a deleted state for a new wallet. A withdrawal never kept a transaction from being mined, so neither permits a double payment.
 An open client still detects both: the state counts its evictions and resumptions, and any other missing record is a loss.
+That was a mistake, because the app was not told. The [send index](send-index.md) has since replaced the second copy.

@@ -39,3 +39,4 @@ That also closed two cases that nobody had reported: an open app missed the reor
 
 Erasing is a second write. A tip that only extends the reported one is therefore stored as reported, so a plain sync still writes once. A cancellation or suspension within that write makes the next `previous_tip` a descendant of the last shown tip.
 A reorg can be reported needlessly, if the chain returns before a result has it. A crash between the last write and the app's use of the result still loses it; only an acknowledgement by the app could prevent that.
+The next call or the drop of the client has since become [that acknowledgement](bugs/w66-notices-lost-by-kill-or-eviction.md).

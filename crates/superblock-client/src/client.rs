@@ -41,6 +41,9 @@ pub struct ClientOptions {
 /// It holds no connection, thread or lock between calls. Calls need a Tokio runtime and run one at
 /// a time. To cancel a call, drop its future: that closes its connections, and a reorg that it
 /// found is reported by the next call.
+///
+/// A result's reorg, stable sends and `state_recovery` stay in the state file until the next call, or until the client and
+/// its followers are dropped. So a new client repeats them after a crash.
 pub struct Client {
     wallet: Arc<Wallet<Environment>>,
     resolver: Resolver,

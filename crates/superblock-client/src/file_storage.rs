@@ -29,6 +29,8 @@ const TOKEN_LENGTH: usize = 16;
 pub struct FileStorage {
     /// It is absolute, and no symbolic link.
     path: PathBuf,
+    /// The file whose access rights a write copies.
+    access_path: PathBuf,
     /// The writers of this client queue here, so that a reader waits for at most one of them.
     writer: ProcessLocal<Mutex<()>>,
 }
@@ -63,13 +65,19 @@ fn read_prefix(file: &File) -> io::Result<Vec<u8>> {
 }
 
 impl FileStorage {
+    fn new(path: PathBuf, access_path: PathBuf) -> Self {
+        Self { path, access_path, writer: ProcessLocal::new(Mutex::new(())) }
+    }
+
+    fn open_index(&self) -> Self {
+        Self::new(self.path.with_added_extension("send-index"), self.path.clone())
+    }
+
     /// Creates the file's directory if it is missing.
     pub(crate) fn open(path: &Path) -> Result<Arc<Self>, ClientError> {
         let create_error = |cause| ClientError::StateAccess { path: path.to_owned(), cause };
-        let storage = Self {
-            path: follow_links(path).map_err(create_error)?,
-            writer: ProcessLocal::new(Mutex::new(())),
-        };
+        let path = follow_links(path).map_err(create_error)?;
+        let storage = Self::new(path.clone(), path);
         storage.create_directory().map_err(create_error)?;
         Ok(Arc::new(storage))
     }
@@ -105,15 +113,16 @@ impl FileStorage {
         let token: u64 = create_generator().random();
         let path = self.path.with_added_extension(format!("tmp{token:0TOKEN_LENGTH$x}"));
         let mut options = OpenOptions::new();
-        // If `chmod` is refused, the new file is no more readable than the old one.
+        // If `chmod` is refused, the new file is no more readable than the old one. A new state is private.
         #[cfg(unix)]
-        if let Some(metadata) = ignore_missing_file(fs::metadata(&self.path))? {
+        {
             use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-            options.mode(metadata.mode() & 0o777);
+            let metadata = ignore_missing_file(fs::metadata(&self.access_path))?;
+            options.mode(metadata.map_or(0o600, |metadata| metadata.mode() & 0o777));
         }
         let (mut file, temporary_file) =
             (options.write(true).create_new(true).open(&path)?, TemporaryFile(path));
-        copy_file_access(&self.path, &file)?;
+        copy_file_access(&self.access_path, &file)?;
         io::copy(&mut contents, &mut file)?;
         file.sync_all()?;
         Ok(temporary_file)
@@ -177,6 +186,21 @@ impl Storage for FileStorage {
             return Ok(false);
         }
         flush_directory(self.get_directory()).map(|()| true)
+    }
+
+    fn flush_state(&self) -> io::Result<()> {
+        flush_directory(self.get_directory())
+    }
+
+    fn load_index(&self) -> io::Result<Option<Vec<u8>>> {
+        let index = self.open_index();
+        index
+            .load()
+            .map_err(|cause| io::Error::new(cause.kind(), format!("{}: {cause}", index.path.display())))
+    }
+
+    async fn swap_index(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {
+        self.open_index().compare_and_swap(expected, bytes).await
     }
 
     /// A rename could remove the valid file of a later writer, and would hide the corruption from the next process.

@@ -8,8 +8,8 @@ use crate::{
     sends::SentPayment,
 };
 
-/// Tells the wallet to confirm again every payment in a block above `common_block`. It is reported once, so a
-/// crash can lose it: after a restart, pass the stored blocks to `check_blocks`.
+/// Tells the wallet to confirm again every payment in a block above `common_block`. A new client repeats it
+/// unless a client that returned it has made another call or been closed.
 #[derive(uniffi::Record)]
 pub struct Reorg {
     /// The earlier tip.
@@ -104,7 +104,7 @@ pub struct SyncResult {
     verified: Option<VerifiedTip>,
     /// Why there is none.
     undecided: Option<Undecided>,
-    /// Set, with the cause, if the state file was corrupt and has been replaced.
+    /// Set, with the cause, if the state file was corrupt, deleted or restored, or lacks a cancelled send.
     state_recovery: Option<String>,
     /// Set if the state could not be written. The tip is valid, and the next sync writes again.
     save_error: Option<String>,

@@ -82,7 +82,7 @@ pub struct SendResult {
     /// If no peer accepted it and it is not withdrawn, the time to wait before the next call.
     #[uniffi(default = None)]
     retry_after_ms: Option<u64>,
-    /// Set, with the cause, if the state file was corrupt and has been replaced.
+    /// Set, with the cause, if the state file was corrupt, deleted or restored, or lacks a cancelled send.
     #[uniffi(default = None)]
     pub(crate) state_recovery: Option<String>,
     /// Set if the state could not be written. `status` is valid, but the transaction may be unsent and unstored,

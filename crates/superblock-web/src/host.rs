@@ -52,6 +52,15 @@ extern "C" {
     ) -> Result<Promise, JsValue>;
     #[wasm_bindgen(method, catch, js_name = backUpCorruption)]
     pub(crate) fn back_up_corruption(this: &StateStorage, bytes: Uint8Array) -> Result<Promise, JsValue>;
+    #[wasm_bindgen(method, getter, js_name = sendIndex)]
+    pub(crate) fn send_index(this: &StateStorage) -> Option<SendIndexStorage>;
+
+    /// Implements `SendIndexStorage` of `typescript/storage.ts`.
+    pub type SendIndexStorage;
+    #[wasm_bindgen(method, catch)]
+    pub(crate) fn load(this: &SendIndexStorage) -> Result<Promise, JsValue>;
+    #[wasm_bindgen(method, catch)]
+    pub(crate) fn store(this: &SendIndexStorage, bytes: Uint8Array) -> Result<Promise, JsValue>;
 }
 
 pub(crate) type SocketListener = Closure<dyn Fn(Vec<u8>, Option<String>)>;

@@ -25,10 +25,10 @@ use superblock_client_core::{
 };
 use superblock_wire::{NetworkFile, TextFile};
 use wasm_bindgen::prelude::*;
-use wasm_bindgen_futures::{JsFuture, future_to_promise};
+use wasm_bindgen_futures::{JsFuture, future_to_promise, spawn_local};
 
 use crate::{
-    host::{StateStorage, WebPlatform, catch_traps, create_error},
+    host::{StateStorage, WebPlatform, catch_traps, create_error, sleep},
     storage::WebStorage,
 };
 
@@ -103,14 +103,21 @@ async fn wait_for_cancellation(cancellation: Promise) {
     let _ = JsFuture::from(cancellation).await;
 }
 
-/// Returns the promise of a call that gives `None` if it is cancelled.
-fn start_call(call: BoxedLocal<Option<Result<JsValue, ClientError>>>) -> Promise {
-    future_to_promise(async {
-        catch_traps(call).await.unwrap_or(Ok(JsValue::UNDEFINED)).map_err(convert_error)
-    })
-}
-
 impl Client {
+    /// Returns the promise of a call that gives `None` if it is cancelled.
+    fn start_call(&self, call: BoxedLocal<Option<Result<JsValue, ClientError>>>) -> Promise {
+        let wallet = self.wallet.clone();
+        future_to_promise(async {
+            let result = catch_traps(call).await;
+            // A page never closes its client. The timer fires after the app's handlers of the result have run.
+            spawn_local(catch_traps(Box::pin(async move {
+                sleep(Duration::ZERO).await;
+                wallet.save_notices(Duration::ZERO);
+            })));
+            result.unwrap_or(Ok(JsValue::UNDEFINED)).map_err(convert_error)
+        })
+    }
+
     /// Runs `call` until `cancellation` settles. A write that has started then continues in the storage's queue.
     fn run_call<T: Serialize>(
         &self,
@@ -122,7 +129,7 @@ impl Client {
             wait_for_cancellation(cancellation).await;
             None
         };
-        start_call(Box::pin(or(async move { Some(call(&wallet).await.map(convert_result)) }, cancel)))
+        self.start_call(Box::pin(or(async move { Some(call(&wallet).await.map(convert_result)) }, cancel)))
     }
 
     /// Like [`Self::run_call`], for a call without a timeout, which does not read the storage itself.
@@ -189,7 +196,7 @@ impl Client {
     ) -> Promise {
         let (timeout, options) = (convert_duration(timeout_ms), SendOptions { is_first_attempt });
         let (wallet, cancellation) = (self.wallet.clone(), wait_for_cancellation(cancellation));
-        start_call(Box::pin(async move {
+        self.start_call(Box::pin(async move {
             let result = wallet.send_until_cancelled(&bytes, timeout, options, cancellation).await;
             result.map(|report| report.map(convert_result)).transpose()
         }))

@@ -26,6 +26,8 @@ const TIMEOUT_STEP_COUNT: u32 = 10;
 struct Contents {
     /// The result of the last load or swap.
     bytes: Result<Option<Vec<u8>>, String>,
+    /// The send index. It exists only here if the host has none.
+    index_bytes: Option<Vec<u8>>,
     /// The bytes that the next swap copies first.
     corrupt_bytes: Option<Vec<u8>>,
     /// Completes when the last queued task has ended.
@@ -51,9 +53,19 @@ async fn await_operation(promise: Result<Promise, JsValue>) -> io::Result<JsValu
     or(async { operation.await.map_err(|error| io::Error::other(describe_error(error))) }, expire).await
 }
 
+async fn await_bytes(promise: Result<Promise, JsValue>) -> Result<Option<Vec<u8>>, String> {
+    let value = await_operation(promise).await.map_err(|cause| cause.to_string())?;
+    match value.dyn_ref::<Uint8Array>() {
+        Some(bytes) => Ok(Some(bytes.to_vec())),
+        None if value.is_null_or_undefined() => Ok(None),
+        None => Err("the stored value is no Uint8Array".to_owned()),
+    }
+}
+
 impl WebStorage {
     pub(crate) async fn open(host: StateStorage) -> Arc<Self> {
-        let contents = Mutex::new(Contents { bytes: Ok(None), corrupt_bytes: None, queue_end: None });
+        let contents =
+            Mutex::new(Contents { bytes: Ok(None), index_bytes: None, corrupt_bytes: None, queue_end: None });
         let storage = Arc::new(Self { name: host.name().into(), host: SendWrapper::new(host), contents });
         storage.read_bytes().await;
         storage
@@ -64,12 +76,16 @@ impl WebStorage {
     }
 
     async fn read_bytes(&self) {
-        let result = await_operation(self.host.load()).await.map_err(|cause| cause.to_string());
-        self.lock_contents().bytes = result.and_then(|value| match value.dyn_ref::<Uint8Array>() {
-            Some(bytes) => Ok(Some(bytes.to_vec())),
-            None if value.is_null_or_undefined() => Ok(None),
-            None => Err("the stored value is no Uint8Array".to_owned()),
-        });
+        let mut index_bytes = self.lock_contents().index_bytes.clone();
+        let load = async {
+            if let Some(index) = self.host.send_index() {
+                index_bytes = await_bytes(index.load()).await?;
+            }
+            await_bytes(self.host.load()).await
+        };
+        let bytes = load.await;
+        let mut contents = self.lock_contents();
+        (contents.bytes, contents.index_bytes) = (bytes, index_bytes);
     }
 
     /// Starts `task` after the earlier ones, whether or not the result is awaited.
@@ -119,6 +135,18 @@ impl Storage for WebStorage {
             _ => self.read_bytes().await,
         }
         result
+    }
+
+    fn load_index(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.lock_contents().index_bytes.clone())
+    }
+
+    async fn swap_index(&self, _: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {
+        if let Some(index) = self.host.send_index() {
+            await_operation(index.store(bytes.into())).await?;
+        }
+        self.lock_contents().index_bytes = Some(bytes.to_vec());
+        Ok(true)
     }
 
     fn back_up_corruption(&self, corrupt_bytes: &[u8]) -> io::Result<()> {

@@ -127,6 +127,21 @@ test("concurrent swaps of two tabs in IndexedDB are atomic", async (context) => 
   assert.equal(Math.max(...lengths), 100);
 });
 
+test("a send requests persistence, and a new page reports the loss of the database", async (context) => {
+  const profile = await createProfile(context);
+  const page = await profile.openBlankPage(devnet.networkText);
+  const requestCount = await page.evaluate(async () => {
+    let count = 0;
+    navigator.storage.persist = async () => ++count < 0;
+    await client.send(new TextEncoder().encode("evicted"));
+    await new Promise((resolve) => indexedDB.deleteDatabase("superblock").addEventListener("success", resolve));
+    return count;
+  });
+  const newPage = await profile.openBlankPage(devnet.networkText);
+  const results = await newPage.evaluate(async () => [await client.sync(), await client.sync()]);
+  assert.deepEqual([requestCount, ...results.map((result) => result.stateRecovery !== null)], [1, true, false], "W65");
+});
+
 test("a corrupt state is reported, kept and replaced", async (context) => {
   const page = await (await createProfile(context)).openBlankPage(devnet.networkText);
   const key = /^genesis_hash = "(\w+)"/m.exec(devnet.networkText)![1]!;

@@ -139,6 +139,9 @@ export class WalletClient {
       const methods = [storage?.load, storage?.compareAndSwap, storage?.backUpCorruption];
       const isValid = typeof storage?.name === "string" && methods.every((method) => typeof method === "function");
       checkArgument(isValid, "storage", "name, load, compareAndSwap and backUpCorruption");
+      const indexMethods = storage.sendIndex ? [storage.sendIndex.load, storage.sendIndex.store] : [];
+      const hasValidIndex = indexMethods.every((method) => typeof method === "function");
+      checkArgument(hasValidIndex, "storage.sendIndex", "load and store");
     }
     await (moduleLoad ??= initializeModule({ module_or_path: runtime.loadModule() }).catch((error: unknown) => {
       moduleLoad = undefined;

@@ -57,7 +57,7 @@ interface SyncDetails {
   retryAfterMs: number | null;
   networkFailure: NetworkFailure | null;
   stalledPeers: string[];
-  /** Set, once, if the state was corrupt or deleted. */
+  /** Set, once, if the state was corrupt, deleted or restored. */
   stateRecovery: string | null;
   saveError: string | null;
   headerCount: number;

@@ -11,6 +11,15 @@ export interface StateStorage {
   compareAndSwap(expected: Uint8Array | undefined, bytes: Uint8Array): Promise<boolean>;
   /** Keeps a copy of a corrupt state, which the next swap replaces. */
   backUpCorruption(bytes: Uint8Array): Promise<void>;
+  /** Without it, only an open client notices a deleted or restored state. */
+  readonly sendIndex?: SendIndexStorage;
+}
+
+/** A second byte string with the ids of the sends and withdrawals. It must not be deleted or restored with the state. */
+export interface SendIndexStorage {
+  /** Returns `undefined` if nothing is stored. */
+  load(): Promise<Uint8Array | undefined>;
+  store(bytes: Uint8Array): Promise<void>;
 }
 
 const DATABASE_NAME = "superblock";
@@ -23,13 +32,42 @@ function hasBytes(value: unknown, expected: Uint8Array | undefined): boolean {
   return value.length === expected.length && value.every((byte, index) => byte === expected[index]);
 }
 
+/** The item `name` of `localStorage`. A worker has none, and a page can be denied it: the index is then missing. */
+function createLocalIndex(name: string): SendIndexStorage {
+  let hasRequestedPersistence = false;
+  return {
+    async load() {
+      try {
+        const text = localStorage.getItem(name);
+        return text === null ? undefined : Uint8Array.from(text, (character) => character.charCodeAt(0));
+      } catch {
+        return undefined;
+      }
+    },
+    async store(bytes) {
+      // Otherwise the browser may evict the site's data. Some browsers ask the user, so this waits for the first send.
+      if (!hasRequestedPersistence) {
+        hasRequestedPersistence = true;
+        globalThis.navigator?.storage?.persist?.().catch(() => {});
+      }
+      try {
+        localStorage.setItem(name, Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+      } catch {
+        // The state itself is stored.
+      }
+    },
+  };
+}
+
 /** The record `key` of the object store `states` in the origin's IndexedDB database `superblock`. */
 export class IndexedDbStorage implements StateStorage {
   readonly name: string;
+  readonly sendIndex: SendIndexStorage;
   readonly #key: string;
 
   constructor(key: string) {
     this.name = `indexeddb:${DATABASE_NAME}/${key}`;
+    this.sendIndex = createLocalIndex(this.name);
     this.#key = key;
   }
 

@@ -131,7 +131,7 @@ fn check_faults(command_line: &str, check_trial: impl Fn(&Workspace, &Trial, &Va
         assert!(send["status"] != "confirmed" && send["block"].is_null(), "{name}: {send}");
         check_trial(&workspace, trial, &list);
         let file_count = fs::read_dir(workspace.get_path(name)).unwrap().count();
-        assert_eq!(file_count, 1, "{name} has more than the state");
+        assert_eq!(file_count, 2, "{name} has more than the state and its send index");
     }
     trials
 }

@@ -92,7 +92,7 @@ impl SendCheck {
         std::mem::take(&mut self.changes).apply_to(ledger);
     }
 
-    /// Returns the checked sends, and the stable ones that one of `known_sends` lacks. A block among them is on the
+    /// Returns the checked sends that are not stable, and the stable ones that one of `known_sends` lacks. A block among them is on the
     /// `verified` chain and on every newer stored one.
     pub fn describe_sends(
         &self,
@@ -101,7 +101,7 @@ impl SendCheck {
         verified: Option<&VerifiedChain>,
     ) -> Vec<SentPayment> {
         let is_reported = |payment: &SentPayment| {
-            self.checked_sends.contains_key(&payment.id)
+            (self.checked_sends.contains_key(&payment.id) && !payment.is_stable)
                 || known_sends.iter().flatten().any(|known| known.is_unreported(payment))
         };
         let reported = ledger.sends.iter().map(|send| send.payment).filter(is_reported);

@@ -3,6 +3,8 @@
 //! Every version has the same envelope: `SBWS`, a version byte, the body, and the SHA-256 hash of
 //! all preceding bytes. The body begins with the network's genesis hash. The checksum tells a newer version, which is
 //! refused, from corrupt bytes, which are replaced.
+//!
+//! The send index has the envelope too, with `SBWI`.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -10,17 +12,20 @@ use superblock_chain::{Consensus, Hash};
 use superblock_wire::{decode, encode};
 
 use super::{
-    SendLedger, SignedList, State,
+    SendLedger, Sends, SignedList, State, StoredSend,
     fields::{ChainFields, FormatError, check_network},
     migration::{convert_version_1, convert_version_2, convert_version_3, convert_version_4},
 };
 use crate::peers::PeerMemory;
 
 const MAGIC: &[u8] = b"SBWS";
-/// The version that this release writes. It reads all earlier ones.
-pub const FORMAT_VERSION: u8 = 5;
+const INDEX_MAGIC: &[u8] = b"SBWI";
+const INDEX_VERSION: u8 = 1;
+/// The newest version, which appends the ids of removals to version 5. A state without any has version 5, which release
+/// 0.5.0 can share. This release reads all earlier versions.
+pub const FORMAT_VERSION: u8 = 6;
 
-/// Versions 3 and 4 differ only in their `remainder`.
+/// Versions 3 to 5 differ only in their `remainder`.
 #[derive(Serialize, Deserialize)]
 struct Body<L> {
     genesis_hash: Hash,
@@ -46,26 +51,55 @@ pub(super) fn encode_state(state: &State, ledger: &SendLedger, consensus: &Conse
             state.prefers_websocket,
         ),
     };
-    let content = [MAGIC, &[FORMAT_VERSION], &encode(&body)].concat();
+    match &ledger.sends.removed_ids[..] {
+        [] => wrap_body(MAGIC, 5, &encode(&body)),
+        removed_ids => wrap_body(MAGIC, FORMAT_VERSION, &encode(&(body, removed_ids))),
+    }
+}
+
+fn wrap_body(magic: &[u8], version: u8, body: &[u8]) -> Vec<u8> {
+    let content = [magic, &[version], body].concat();
     [&content[..], &Sha256::digest(&content)].concat()
 }
 
+/// Returns the version and the body, if `bytes` have a valid envelope with `magic`.
+fn unwrap_body<'a>(magic: &[u8], bytes: &'a [u8]) -> Option<(&'a u8, &'a [u8])> {
+    let (content, hash) = bytes.split_last_chunk::<32>()?;
+    content.strip_prefix(magic).filter(|_| Sha256::digest(content)[..] == hash[..])?.split_first()
+}
+
+/// Returns the send index: the ids of `sends`, which a second byte string keeps so that they outlast a loss of the state.
+pub(super) fn encode_index(sends: &Sends, consensus: &Consensus) -> Vec<u8> {
+    let send_ids = Vec::from_iter(sends.iter().map(|send| send.payment.id));
+    let body = (consensus.genesis().hash, send_ids, &sends.withdrawn_ids, sends.removal_count);
+    wrap_body(INDEX_MAGIC, INDEX_VERSION, &encode(&body))
+}
+
+/// Returns sends without their bytes, or `None` if `bytes` are no send index of this network.
+pub(super) fn decode_index(bytes: &[u8], consensus: &Consensus) -> Option<Sends> {
+    let (&INDEX_VERSION, body) = unwrap_body(INDEX_MAGIC, bytes)? else { return None };
+    let (genesis_hash, send_ids, withdrawn_ids, removal_count): (_, Vec<_>, _, _) = decode(body).ok()?;
+    check_network(genesis_hash, consensus).ok()?;
+    let entries = send_ids.into_iter().map(|id| StoredSend::new(id, Vec::new())).collect();
+    Some(Sends { entries, withdrawn_ids, removal_count, removed_ids: Vec::new() })
+}
+
 pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State, SendLedger), FormatError> {
-    let content =
-        bytes.split_last_chunk::<32>().filter(|(content, hash)| Sha256::digest(content)[..] == hash[..]);
-    let (state, mut ledger) = match content
-        .and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first())
-    {
+    let (state, mut ledger) = match unwrap_body(MAGIC, bytes) {
         None => Err(FormatError::Corrupt(format!("its {} bytes have no valid checksum", bytes.len()))),
         Some((1, body)) => Ok((convert_version_1(decode(body)?, consensus)?, SendLedger::default())),
         Some((2, body)) => Ok((convert_version_2(decode(body)?, consensus)?, SendLedger::default())),
         Some((3, body)) => convert_body(decode(body)?, consensus, |state, old| convert_version_3(state, old)),
         Some((4, body)) => convert_body(decode(body)?, consensus, |_, old| convert_version_4(old)),
-        Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus, |state, fields| {
-            let (sends, tip_notice, state_recovery, excluded_keys, prefers_websocket) = fields;
-            (state.peer_memory.excluded_keys, state.prefers_websocket) = (excluded_keys, prefers_websocket);
-            SendLedger { chain: None, sends, tip_notice, state_recovery }
-        }),
+        Some((&version @ (5 | FORMAT_VERSION), body)) => {
+            let (body, removed_ids) = if version == 5 { (decode(body)?, Vec::new()) } else { decode(body)? };
+            convert_body(body, consensus, |state, fields| {
+                let (sends, tip_notice, state_recovery, excluded_keys, prefers_websocket) = fields;
+                (state.peer_memory.excluded_keys, state.prefers_websocket) =
+                    (excluded_keys, prefers_websocket);
+                SendLedger { chain: None, sends: Sends { removed_ids, ..sends }, tip_notice, state_recovery }
+            })
+        }
         Some((&version, _)) => Err(FormatError::Version(version)),
     }?;
     ledger.chain.clone_from(&state.chain);

@@ -1,6 +1,6 @@
 //! The stable sends that a wallet has been told about.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use superblock_chain::Hash;
 
@@ -36,8 +36,8 @@ impl KnownStableSends {
     /// Records the `reported` sends, and drops those that `ledger` no longer has.
     pub fn record_report(&mut self, ledger: &SendLedger, reported: &[SentPayment]) {
         if reported.iter().any(|payment| payment.is_stable) {
-            let stored = Self::new(ledger);
-            self.0.retain(|id, _| stored.0.contains_key(id));
+            let stored_ids = BTreeSet::from_iter(ledger.sends.iter().map(|send| send.payment.id));
+            self.0.retain(|id, _| stored_ids.contains(id));
         }
         for payment in reported {
             if payment.is_stable {

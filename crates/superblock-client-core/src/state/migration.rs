@@ -87,7 +87,7 @@ impl From<Version3Send> for StoredSend {
 fn build_ledger(old_sends: impl Iterator<Item = StoredSend>) -> SendLedger {
     let (withdrawn, entries): (Vec<_>, _) = old_sends.partition(|send| send.bytes.is_empty());
     let withdrawn_ids = withdrawn.iter().map(|send| send.payment.id).collect();
-    SendLedger { sends: Sends { entries, withdrawn_ids, removal_count: 0 }, ..SendLedger::default() }
+    SendLedger { sends: Sends { entries, withdrawn_ids, ..Sends::default() }, ..SendLedger::default() }
 }
 
 /// Version 1 could count forged blocks as shown work, so that is derived from the proof again.

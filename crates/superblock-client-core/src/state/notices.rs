@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use superblock_chain::BlockReference;
 use superblock_proof::Proof;
 
-/// Tells the wallet to confirm again every payment in a block above `common_block`. It is reported once, so a
-/// crash can lose it: after a restart, pass the stored blocks to `check_blocks`.
+/// Tells the wallet to confirm again every payment in a block above `common_block`. A new client repeats it
+/// unless a client that returned it has made another call or been closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reorg {
     /// The earlier tip.

@@ -7,12 +7,12 @@ use superblock_chain::Hash;
 
 use super::{SentPayment, StoredSend};
 
-/// The most sends in a state, and also the most withdrawals.
+/// The most sends in a state, and also the most withdrawals, and the most ids of removals.
 pub const MAXIMUM_SEND_COUNT: usize = 4096;
 /// The most bytes of transactions in a state.
 pub const MAXIMUM_SEND_BYTES: usize = 2 << 20;
 
-/// The state is full of sends that are not stable.
+/// The state is full of sends that no result has reported as stable.
 #[derive(Debug, PartialEq, Eq)]
 pub struct CapacityError;
 
@@ -26,6 +26,9 @@ pub struct Sends {
     pub(super) withdrawn_ids: Vec<Hash>,
     /// The evicted sends, and the evicted or resumed withdrawals. Any other record that disappears has been lost.
     pub(super) removal_count: u64,
+    /// The ids of the last removals, the oldest first. Format 5 lacks them.
+    #[serde(skip)]
+    pub(super) removed_ids: Vec<Hash>,
 }
 
 impl Sends {
@@ -70,7 +73,8 @@ impl Sends {
     /// Stores the transaction with `id` and `bytes`, even if it is withdrawn. A failure changes nothing.
     pub fn resume_send(&mut self, id: Hash, bytes: &[u8]) -> Result<SentPayment, CapacityError> {
         let payment = self.insert_send(id, bytes)?.payment;
-        self.removal_count += self.withdrawn_ids.extract_if(.., |other| *other == id).count() as u64;
+        let removed_ids = self.withdrawn_ids.extract_if(.., |other| *other == id).collect();
+        self.record_removals(removed_ids);
         Ok(payment)
     }
 
@@ -79,7 +83,8 @@ impl Sends {
         self.withdrawn_ids.retain(|other| *other != id);
         self.withdrawn_ids.push(id);
         let excess_count = self.withdrawn_ids.len().saturating_sub(MAXIMUM_SEND_COUNT);
-        self.removal_count += self.withdrawn_ids.drain(..excess_count).count() as u64;
+        let removed_ids = self.withdrawn_ids.drain(..excess_count).collect();
+        self.record_removals(removed_ids);
         self.find_index(id).map(|index| self.entries.remove(index).payment)
     }
 
@@ -94,11 +99,18 @@ impl Sends {
         Ok(send)
     }
 
-    /// Evicts the oldest stable sends until one more with `byte_count` bytes fits.
+    fn record_removals(&mut self, ids: Vec<Hash>) {
+        self.removal_count = self.removal_count.saturating_add(ids.len() as u64);
+        self.removed_ids.extend(ids);
+        self.removed_ids.drain(..self.removed_ids.len().saturating_sub(MAXIMUM_SEND_COUNT));
+    }
+
+    /// Evicts the oldest reported stable sends until one more with `byte_count` bytes fits.
     fn reserve_capacity(&mut self, byte_count: usize) -> Result<(), CapacityError> {
         let mut total_byte_count = byte_count + self.iter().map(|send| send.bytes.len()).sum::<usize>();
         let unchecked = self.iter().filter(|send| send.was_stable && send.unchecked_block.is_some());
-        let mut candidates = self.iter().filter(|send| send.payment.is_stable).chain(unchecked);
+        let reported = self.iter().filter(|send| send.payment.is_stable && !send.is_unreported);
+        let mut candidates = reported.chain(unchecked);
         let mut ids = Vec::new();
         while self.entries.len() - ids.len() >= MAXIMUM_SEND_COUNT || total_byte_count > MAXIMUM_SEND_BYTES {
             let oldest = candidates.next().ok_or(CapacityError)?;
@@ -107,30 +119,33 @@ impl Sends {
         }
         drop(candidates);
         self.entries.retain(|send| !ids.contains(&send.payment.id));
-        self.removal_count += ids.len() as u64;
+        self.record_removals(ids);
         Ok(())
     }
 
-    /// Returns whether these sends lack more records of the `earlier` ones than removals explain, and then takes those
-    /// records as far as they fit. The lost state may have had the withdrawal of such a send, so it is not resent.
+    /// Returns whether these sends lack a record of the `earlier` ones that no removal explains, and then takes those
+    /// records as far as they fit and have bytes. The lost state may have had the withdrawal of such a send, so it is not resent.
     pub(super) fn restore_lost_records(&mut self, earlier: &Self) -> bool {
-        let withdrawn_ids = HashSet::<_>::from_iter(self.withdrawn_ids.iter().copied());
+        let later_count = self.removal_count.saturating_sub(earlier.removal_count);
+        let listed_count = later_count.min(self.removed_ids.len() as u64);
+        let later_removals = self.removed_ids.iter().rev().take(listed_count as usize);
+        let unstored_ids = HashSet::<_>::from_iter(self.withdrawn_ids.iter().chain(later_removals).copied());
         let stored_ids = HashSet::<_>::from_iter(self.iter().map(|send| send.payment.id));
         let lost_withdrawals =
-            Vec::from_iter(earlier.withdrawn_ids.iter().filter(|id| !withdrawn_ids.contains(id)));
+            Vec::from_iter(earlier.withdrawn_ids.iter().filter(|id| !unstored_ids.contains(id)));
         let lost_sends = Vec::from_iter(earlier.iter().filter(|send| {
-            !stored_ids.contains(&send.payment.id) && !withdrawn_ids.contains(&send.payment.id)
+            !stored_ids.contains(&send.payment.id) && !unstored_ids.contains(&send.payment.id)
         }));
-        let missing_count = (lost_withdrawals.len() + lost_sends.len()) as u64;
-        if self.removal_count >= earlier.removal_count + missing_count {
+        if self.removal_count < earlier.removal_count {
+            (self.removal_count, self.removed_ids) = (earlier.removal_count, earlier.removed_ids.clone());
+        } else if (lost_withdrawals.len() + lost_sends.len()) as u64 <= later_count - listed_count {
             return false;
         }
-        self.removal_count = self.removal_count.max(earlier.removal_count);
         for id in lost_withdrawals {
             self.withdraw_send(*id);
         }
         for send in lost_sends {
-            if self.reserve_capacity(send.bytes.len()).is_ok() {
+            if !send.bytes.is_empty() && self.reserve_capacity(send.bytes.len()).is_ok() {
                 let mut send = StoredSend { is_resend_disabled: true, ..send.clone() };
                 send.revoke_proof_above(0);
                 self.entries.push(send);

@@ -94,6 +94,9 @@ impl StoredSend {
             (self.backoff_step, self.attempt_time) = (changed.backoff_step, changed.attempt_time);
         }
         self.payment.attempt_count = attempt_count.max(changed_count);
+        if base.is_some_and(|base| base.is_unreported) && self.get_last_block() == changed.get_last_block() {
+            self.is_unreported &= changed.is_unreported;
+        }
         if base.is_some_and(|base| base.is_resend_disabled) {
             self.is_resend_disabled &= changed.is_resend_disabled;
         }

@@ -63,10 +63,15 @@ fn released_state_opens_and_every_field_survives_a_save() {
     });
     let ledger =
         SendLedger { chain: state.chain.clone(), sends, tip_notice, state_recovery: Some("lost".into()) };
-    assert_eq!(
-        decode_state(&encode_state(&state, &ledger, &consensus), &consensus).ok(),
-        Some((state, ledger))
-    );
+    let mut resumed = ledger.clone();
+    resumed.sends.resume_send(Hash::ZERO, &[4]).unwrap();
+    for (ledger, version) in [(ledger, 5), (resumed, 6)] {
+        let bytes = encode_state(&state, &ledger, &consensus);
+        assert_eq!(
+            (bytes[4], decode_state(&bytes, &consensus).ok()),
+            (version, Some((state.clone(), ledger)))
+        );
+    }
 }
 
 #[test]
@@ -95,6 +100,10 @@ fn full_state_evicts_only_stable_sends() {
     sends.begin_attempt(Hash([0; 32]), &bytes, 0).unwrap();
     sends.withdraw_send(Hash([1; 32])).unwrap();
     sends.iter_mut().nth(1).unwrap().payment.is_stable = true;
+    let mut unreported = sends.clone();
+    unreported.iter_mut().for_each(|send| send.is_unreported = true);
+    let results = [200, 201].map(|index| unreported.begin_attempt(Hash([index; 32]), &bytes, 0));
+    assert_eq!(results, [Ok(()), Err(CapacityError)], "W66");
     (200..202).for_each(|index| sends.begin_attempt(Hash([index; 32]), &bytes, 0).unwrap());
     assert!(sends.iter().map(|send| send.payment.id.0[0]).eq([0].into_iter().chain(3..128).chain(200..202)));
 }
@@ -162,6 +171,8 @@ fn evictions_and_resumptions_are_no_loss_but_their_rollback_is() {
     later.withdraw_send(create_id(7));
     (6000..6003).for_each(|index| later.begin_attempt(create_id(index), &[0], 0).unwrap());
     assert!(!later.clone().restore_lost_records(&earlier));
+    // Release 0.5.0 only counts its removals.
+    assert!(!Sends { removed_ids: Vec::new(), ..later.clone() }.restore_lost_records(&earlier));
     assert!(earlier.restore_lost_records(&later));
     assert!(
         earlier.is_withdrawn(create_id(7)) && earlier.find_send(create_id(6002)).unwrap().is_resend_disabled

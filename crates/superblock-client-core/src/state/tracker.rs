@@ -3,8 +3,8 @@
 use superblock_chain::Consensus;
 
 use super::{
-    FormatError, LedgerChanges, SendLedger, State,
-    format::{decode_state, encode_state, is_same_version},
+    FormatError, LedgerChanges, SendLedger, Sends, State,
+    format::{decode_index, decode_state, encode_index, encode_state, is_same_version},
 };
 
 /// Decodes what a driver loads, and encodes what it must store.
@@ -12,6 +12,8 @@ use super::{
 /// To read, the driver loads the bytes and calls [`Self::handle_load`]. To write, it reads, calls
 /// [`Self::prepare_write`], and stores the result only if the storage still has the loaded bytes. It then calls
 /// [`Self::finish_write`], or else starts again. Between these two, it may stage updates, but must load no other bytes.
+///
+/// The send index is loaded before the state and stored after it, so it is ahead of the state only after a loss.
 #[derive(Clone, Debug)]
 pub struct StateTracker {
     consensus: Consensus,
@@ -19,6 +21,9 @@ pub struct StateTracker {
     storage_name: String,
     /// The last valid contents, so that an unchanged proof is verified only once, and the sends survive a loss.
     snapshot: Option<Snapshot>,
+    /// The send index of the last load, and its sends, which are empty unless it is valid.
+    index_bytes: Option<Vec<u8>>,
+    indexed_sends: Sends,
     /// Set if the last load did not bring valid contents, although there have been bytes.
     loss: Option<Loss>,
     /// What this client has learned, and the next write stores.
@@ -38,10 +43,10 @@ pub struct Snapshot {
     staged_ledger: Option<SendLedger>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 struct Loss {
-    /// `None` if the bytes are missing.
-    corruption: Option<String>,
+    /// The cause and the bytes, or `None` if they are missing.
+    corruption: Option<(String, Vec<u8>)>,
     /// Whether the lost bytes may have been newer than the snapshot, and so may have had a withdrawal.
     may_hide_write: bool,
 }
@@ -56,38 +61,80 @@ impl Snapshot {
 impl StateTracker {
     /// Returns the tracker of an empty storage.
     pub fn new(consensus: Consensus, storage_name: String) -> Self {
-        Self { consensus, storage_name, snapshot: None, loss: None, unsaved: LedgerChanges::default() }
+        Self {
+            consensus,
+            storage_name,
+            snapshot: None,
+            index_bytes: None,
+            indexed_sends: Sends::default(),
+            loss: None,
+            unsaved: LedgerChanges::default(),
+        }
     }
 
-    /// Takes the storage's `bytes`, or `None` if it is empty. After [`FormatError::Corrupt`], a write may replace
-    /// them. After any other error, none may.
-    pub fn handle_load(&mut self, bytes: Option<&[u8]>) -> Result<(), FormatError> {
-        self.loss = None;
-        let Some(bytes) = bytes else {
-            self.loss = self.snapshot.is_some().then_some(Loss { corruption: None, may_hide_write: true });
-            return Ok(());
-        };
-        if self.snapshot.as_ref().is_some_and(|snapshot| snapshot.bytes == bytes) {
-            return Ok(());
+    /// Takes the storage's `bytes` and `index_bytes`, each `None` if it is missing. After [`FormatError::Corrupt`], a
+    /// write may replace them. After any other error, none may.
+    pub fn handle_load(
+        &mut self,
+        bytes: Option<&[u8]>,
+        index_bytes: Option<&[u8]>,
+    ) -> Result<(), FormatError> {
+        let has_new_index = self.index_bytes.as_deref() != index_bytes;
+        if has_new_index {
+            self.index_bytes = index_bytes.map(<[u8]>::to_vec);
+            self.indexed_sends =
+                index_bytes.and_then(|bytes| decode_index(bytes, &self.consensus)).unwrap_or_default();
         }
-        let (state, mut ledger) = decode_state(bytes, &self.consensus).inspect_err(|error| {
-            if let FormatError::Corrupt(cause) = error {
-                let is_known = self.snapshot.as_ref().is_some_and(|old| is_same_version(&old.bytes, bytes));
-                self.loss = Some(Loss { corruption: Some(cause.clone()), may_hide_write: !is_known });
+        let old_loss = self.loss.take();
+        let result = match bytes {
+            Some(bytes) => self.update_snapshot(bytes, has_new_index || old_loss.is_some()),
+            None => {
+                let has_existed = self.snapshot.is_some() || self.indexed_sends != Sends::default();
+                self.loss = has_existed.then_some(Loss { corruption: None, may_hide_write: true });
+                Ok(())
             }
-        })?;
-        let needs_save =
-            self.snapshot.as_ref().is_some_and(|old| ledger.sends.restore_lost_records(&old.ledger.sends));
-        if needs_save {
-            ledger.state_recovery = Some(self.describe_loss(None));
+        };
+        if self.loss.is_some() && self.loss != old_loss {
+            self.unsaved.keep_state_recovery();
         }
-        self.snapshot =
-            Some(Snapshot { bytes: bytes.to_vec(), state, ledger, needs_save, staged_ledger: None });
+        result
+    }
+
+    /// Decodes `bytes` unless the snapshot has them, and restores the records that they have lost.
+    fn update_snapshot(&mut self, bytes: &[u8], needs_index_check: bool) -> Result<(), FormatError> {
+        let mut old_snapshot = None;
+        if self.snapshot.as_ref().is_none_or(|snapshot| snapshot.bytes != bytes) {
+            let (state, ledger) = decode_state(bytes, &self.consensus).inspect_err(|error| {
+                if let FormatError::Corrupt(cause) = error {
+                    let is_known =
+                        self.snapshot.as_ref().is_some_and(|old| is_same_version(&old.bytes, bytes));
+                    let corruption = Some((cause.clone(), bytes.to_vec()));
+                    self.loss = Some(Loss { corruption, may_hide_write: !is_known });
+                }
+            })?;
+            old_snapshot = self.snapshot.replace(Snapshot {
+                bytes: bytes.to_vec(),
+                state,
+                ledger,
+                ..Snapshot::default()
+            });
+        } else if !needs_index_check {
+            return Ok(());
+        }
+        let description = self.describe_loss(None);
+        let Snapshot { ledger, needs_save, .. } = self.snapshot.as_mut().expect("it has `bytes` now");
+        // Only the old snapshot has the bytes of a lost send, so it comes first.
+        for earlier in old_snapshot.iter().map(|old| &old.ledger.sends).chain([&self.indexed_sends]) {
+            if ledger.sends.restore_lost_records(earlier) {
+                (ledger.state_recovery, *needs_save) = (Some(description.clone()), true);
+                self.unsaved.keep_state_recovery();
+            }
+        }
         Ok(())
     }
 
     /// Returns the `state_recovery` for a `corruption` with this cause, or else for a deletion or a rollback.
-    pub fn describe_loss(&self, corruption: Option<&str>) -> String {
+    fn describe_loss(&self, corruption: Option<&str>) -> String {
         match corruption {
             Some(cause) => format!("{} was corrupt: {cause}", self.storage_name),
             None => format!("{} was deleted or replaced by an older copy", self.storage_name),
@@ -102,7 +149,9 @@ impl StateTracker {
     fn build_saved_ledger(&self) -> SendLedger {
         let mut ledger = self.snapshot.as_ref().map(|snapshot| snapshot.ledger.clone()).unwrap_or_default();
         if let Some(Loss { corruption, may_hide_write }) = &self.loss {
-            ledger.state_recovery = Some(self.describe_loss(corruption.as_deref()));
+            ledger.state_recovery =
+                Some(self.describe_loss(corruption.as_ref().map(|(cause, _)| &cause[..])));
+            ledger.sends.restore_lost_records(&self.indexed_sends);
             ledger.sends.iter_mut().for_each(|send| send.is_resend_disabled |= may_hide_write);
         }
         ledger
@@ -125,6 +174,14 @@ impl StateTracker {
         !self.unsaved.is_empty()
             || self.loss.is_some()
             || self.snapshot.as_ref().is_some_and(|snapshot| snapshot.needs_save)
+            || self.prepare_index().is_some()
+    }
+
+    /// Returns the send index of the last valid contents, unless the storage has it. A wallet without sends needs none.
+    pub fn prepare_index(&self) -> Option<Vec<u8>> {
+        let sends = &self.snapshot.as_ref()?.ledger.sends;
+        let bytes = encode_index(sends, &self.consensus);
+        (*sends != self.indexed_sends && self.index_bytes.as_ref() != Some(&bytes)).then_some(bytes)
     }
 
     /// Returns the last valid contents with the unsaved changes and `update`, and the result of `update`.

@@ -72,15 +72,24 @@ impl<P: Platform> Wallet<P> {
 
     /// Syncs, then proves for each of `blocks` whether the verified chain contains it. Peers learn only the
     /// heights of those that are not among the proof's headers. It neither looks for the stored sends nor resends
-    /// them.
+    /// them, so its `sends` omit those that had no block.
     pub async fn check_blocks(
         &self,
         blocks: &[BlockId],
         timeout: Duration,
     ) -> Result<BlocksReport, ClientError> {
         let search = SearchRequest { blocks, ..SearchRequest::default() };
-        let CallResult { sync, search_results, .. } =
+        let unchecked_sends: Vec<_> = self.stage_update(|ledger| {
+            ledger
+                .sends
+                .iter()
+                .filter(|send| send.get_last_block().is_none())
+                .map(|send| send.payment)
+                .collect()
+        });
+        let CallResult { mut sync, search_results, .. } =
             self.run_call(Call { search, hides_sends: true, ..Call::default() }, timeout).await?;
+        sync.sends.retain(|send| !unchecked_sends.contains(send));
         let check_block = |&block| BlockCheck {
             block,
             status: search_results.get_block_status(block),
@@ -164,10 +173,9 @@ impl<P: Platform> Wallet<P> {
                 continue;
             }
             // Nothing is awaited from here on, so a cancelled call consumes no notice.
-            self.take_notices(&mut report, proof.as_ref(), deadline);
-            state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
             self.stage_update(|ledger| state_cache.known_sends.record_report(ledger, &report.sends));
-            report.state_recovery = report.state_recovery.or(state_cache.state_recovery.take());
+            self.take_notices(&mut report, proof.as_ref(), &state_cache.known_sends, deadline);
+            state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
             (report.byte_count, report.queued_duration) = (byte_count, queued_duration);
             report.list_version = report.list_version.max(self.get_list_rules().get_shipped_version());
             report.elapsed = self.get_time().saturating_sub(start);

@@ -50,6 +50,8 @@ pub struct Wallet<P: Platform> {
     /// Used only without a state file.
     pub(super) unsaved_sends: std::sync::Mutex<SendLedger>,
     pub(super) own_notices: std::sync::Mutex<OwnNotices>,
+    /// Whether a change of the stored notices may exist only in memory.
+    pub(super) has_unsaved_notices: AtomicBool,
     pub(super) network_change: Signal,
     /// They outlive a call, so that its retry keeps its position in the nodes' queues.
     pub(super) tickets: Tickets,
@@ -80,7 +82,8 @@ impl<P: Platform> Wallet<P> {
             store,
             state_cache: ProcessLocal::new(Mutex::new(state_cache)),
             unsaved_sends: Default::default(),
-            own_notices: OwnNotices { tip_notice, send_ids: Vec::new() }.into(),
+            own_notices: OwnNotices { tip_notice, ..OwnNotices::default() }.into(),
+            has_unsaved_notices: AtomicBool::default(),
             network_change: Signal::default(),
             tickets: Tickets::default(),
             has_changed_network: Default::default(),

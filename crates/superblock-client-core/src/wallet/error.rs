@@ -25,7 +25,7 @@ pub enum ClientError {
     #[error("the peer list is in use, but it could not be saved: {0}")]
     UnsavedList(String),
     #[error(
-        "the state is full of sends that are not stable (at most {maximum_count}, with {maximum_byte_count} bytes): sync, or withdraw some"
+        "the state is full of sends that no result has shown as stable (at most {maximum_count}, with {maximum_byte_count} bytes): sync, or withdraw some"
     )]
     TooManySends { maximum_count: usize, maximum_byte_count: usize },
     #[error("the state path {} is the network file", path.display())]

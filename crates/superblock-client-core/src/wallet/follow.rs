@@ -144,6 +144,8 @@ impl<P: Platform> Follower<P> {
     /// Returns the next update that the wallet must act on: the first one, a new tip, a payment's new
     /// status, every undecided sync, and the first verified one after that. Dropping the future loses nothing.
     pub async fn wait_for_payments(&mut self) -> Result<FollowUpdate, ClientError> {
+        // The next write can be a minute away.
+        self.client.save_notices(Duration::ZERO);
         loop {
             self.wait_for_next_sync().await;
             if let Some(restored) = &mut *self.watchlist.lock_restored_update() {

@@ -159,6 +159,18 @@ pub trait Storage: Send + Sync + 'static {
         bytes: &[u8],
     ) -> impl Future<Output = io::Result<bool>>;
 
+    /// Makes the stored bytes durable, which the process that swapped them may have failed to do.
+    fn flush_state(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Like [`Self::load`], for the send index: a second byte string, which reveals a deleted or restored state. An
+    /// asynchronous storage reads it before the state.
+    fn load_index(&self) -> io::Result<Option<Vec<u8>>>;
+
+    /// Like [`Self::compare_and_swap`], for the send index. Without the comparison, the index is merely outdated at times.
+    fn swap_index(&self, expected: Option<&[u8]>, bytes: &[u8]) -> impl Future<Output = io::Result<bool>>;
+
     /// Keeps a copy of the stored bytes if they are still `corrupt_bytes`. They may be other data, named by mistake.
     fn back_up_corruption(&self, corrupt_bytes: &[u8]) -> io::Result<()>;
 

@@ -81,8 +81,7 @@ impl<P: Platform> Wallet<P> {
         if cancelled.is_set() && !options.is_first_attempt && report.save_error.is_none() {
             return Ok(None);
         }
-        report.state_recovery =
-            self.update_notices(start.saturating_add(timeout), |ledger| ledger.state_recovery.take());
+        report.state_recovery = self.stage_notices(|ledger| ledger.state_recovery.take());
         report.retry_after = (report.accepted_peer_count == 0 && !report.is_withdrawn)
             .then(|| report.retry_after.unwrap_or_else(draw_retry_delay));
         report.elapsed = self.get_time().saturating_sub(start);
@@ -98,11 +97,12 @@ impl<P: Platform> Wallet<P> {
         if transaction.check_size().is_ok() && !self.stage_update(|ledger| ledger.sends.has_record(id)) {
             self.update_sends_now(deadline, move |sends| sends.begin_attempt(id, &transaction.0, unix_time));
         }
-        self.update_notices(deadline, |ledger| {
+        self.stage_notices(|ledger| {
             if !ledger.sends.has_record(id) {
                 ledger.state_recovery = Some(format!("the cancelled send {id} could not be stored"));
             }
         });
+        self.save_notices(deadline);
     }
 
     /// Runs a send that began at the clock reading `start`. The report lacks its notice and its durations.

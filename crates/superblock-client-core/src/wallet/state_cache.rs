@@ -7,7 +7,7 @@ use super::{
     ClientError, Storage,
     store::{FileContents, Store},
 };
-use crate::state::{KnownStableSends, State, TipNotice};
+use crate::state::{KnownStableSends, Reorg, State, TipNotice};
 
 /// What this client must report, even if another process erases the stored notices first.
 #[derive(Default)]
@@ -16,6 +16,8 @@ pub(super) struct OwnNotices {
     pub(super) tip_notice: Option<TipNotice>,
     /// The sends of discarded reports.
     pub(super) send_ids: Vec<Hash>,
+    /// The last stored reorg that this client has reported. Another process can keep it stored with a newer tip.
+    pub(super) reported_reorg: Option<Reorg>,
 }
 
 /// What a client holds between calls.
@@ -25,8 +27,6 @@ pub(super) struct StateCache {
     pub(super) state: State,
     /// What the file held when it was last read or written; `None` if it was corrupt.
     pub(super) file_state: Option<State>,
-    /// The cause of a corruption that no report has carried yet.
-    pub(super) state_recovery: Option<String>,
     /// The proof of the tip that the wallet knows. Another process may have stored a later one.
     pub(super) reported_proof: Option<Proof>,
     pub(super) known_sends: KnownStableSends,
@@ -51,10 +51,7 @@ impl StateCache {
                 self.state.merge_changes(&self.file_state.take().unwrap_or_default(), &current, publisher);
                 Some(*current)
             }
-            FileContents::Corrupt(cause) => {
-                self.state_recovery = Some(cause);
-                None
-            }
+            FileContents::Corrupt => None,
             FileContents::Missing => Some(State::default()),
         };
         Ok(())

@@ -23,8 +23,7 @@ type Update<'a> = dyn Fn(&mut State, &mut SendLedger) + Send + 'a;
 
 pub(crate) enum FileContents {
     Missing,
-    /// With the description.
-    Corrupt(String),
+    Corrupt,
     Valid(Box<State>),
 }
 
@@ -41,11 +40,14 @@ struct Memory {
     tracker: StateTracker,
     /// The list of this client's last save, which may have failed.
     peer_list: Option<SignedList>,
+    /// Whether the storage may have the bytes of a failed swap. They need not be durable, and a second flush proves nothing.
+    needs_rewrite: bool,
 }
 
 /// The result of a load that a write may replace.
 struct Loaded {
     bytes: Option<Vec<u8>>,
+    index_bytes: Option<Vec<u8>>,
     /// The cause, if `bytes` are corrupt.
     corruption: Option<String>,
 }
@@ -57,7 +59,11 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Memory {
     fn new(path: &Path, consensus: &Consensus) -> Self {
         let storage_name = format!("state file {}", path.display());
-        Self { tracker: StateTracker::new(consensus.clone(), storage_name), peer_list: None }
+        Self {
+            tracker: StateTracker::new(consensus.clone(), storage_name),
+            peer_list: None,
+            needs_rewrite: false,
+        }
     }
 }
 
@@ -80,12 +86,13 @@ impl<S: Storage> Store<S> {
     }
 
     fn load_into(&self, tracker: &mut StateTracker) -> Result<Loaded, ClientError> {
+        let index_bytes = self.storage.load_index().map_err(|cause| self.create_access_error(cause))?;
         let bytes = self.storage.load().map_err(|cause| self.create_access_error(cause))?;
         let (path, expected_genesis_hash) =
             (self.storage.get_path().to_owned(), self.consensus.genesis().hash);
-        match tracker.handle_load(bytes.as_deref()) {
-            Ok(()) => Ok(Loaded { bytes, corruption: None }),
-            Err(FormatError::Corrupt(cause)) => Ok(Loaded { bytes, corruption: Some(cause) }),
+        match tracker.handle_load(bytes.as_deref(), index_bytes.as_deref()) {
+            Ok(()) => Ok(Loaded { bytes, index_bytes, corruption: None }),
+            Err(FormatError::Corrupt(cause)) => Ok(Loaded { bytes, index_bytes, corruption: Some(cause) }),
             Err(FormatError::Version(version)) => {
                 Err(ClientError::StateVersion { path, version, supported_version: FORMAT_VERSION })
             }
@@ -98,9 +105,7 @@ impl<S: Storage> Store<S> {
     pub(crate) fn read_contents(&self) -> Result<FileContents, ClientError> {
         let tracker = &mut self.lock_memory().tracker;
         Ok(match self.load_into(tracker)? {
-            Loaded { corruption: Some(cause), .. } => {
-                FileContents::Corrupt(tracker.describe_loss(Some(&cause)))
-            }
+            Loaded { corruption: Some(_), .. } => FileContents::Corrupt,
             Loaded { bytes: None, .. } => FileContents::Missing,
             _ => FileContents::Valid(tracker.get_state().into()),
         })
@@ -133,7 +138,8 @@ impl<S: Storage> Store<S> {
     }
 
     pub(crate) fn has_unsaved_changes(&self) -> bool {
-        self.lock_memory().tracker.has_unsaved_changes()
+        let memory = self.lock_memory();
+        memory.needs_rewrite || memory.tracker.has_unsaved_changes()
     }
 
     /// Stores `state` with the changes that other processes have made since the file held `base`, and
@@ -191,33 +197,44 @@ impl<S: Storage> Store<S> {
     async fn update_contents(
         &self,
         check_deadline: DeadlineCheck,
-        update: &Update<'_>,
+        mut update: &Update<'_>,
     ) -> Result<(), ClientError> {
         let create_error = |cause| self.create_access_error(cause);
         for _ in 0..MAXIMUM_CONFLICT_COUNT {
             let mut memory = self.lock_memory();
-            let Loaded { bytes: old_bytes, corruption } = self.load_into(&mut memory.tracker)?;
+            let Loaded { bytes: old_bytes, index_bytes, corruption } = self.load_into(&mut memory.tracker)?;
             if let Some(corrupt_bytes) = corruption.and(old_bytes.as_ref()) {
                 self.storage.back_up_corruption(corrupt_bytes).map_err(create_error)?;
             }
             let (snapshot, ()) = memory.tracker.prepare_write(update);
             let (expected, bytes) = (old_bytes.as_deref(), snapshot.get_bytes());
-            let is_stored = expected == Some(bytes) || {
+            let result = if expected == Some(bytes) && !memory.needs_rewrite {
+                self.storage.flush_state().map(|()| true)
+            } else {
                 // A blocking storage is ready at once, so no other thread loads the new bytes before `finish_write`.
                 let mut swap = pin!(self.storage.compare_and_swap(expected, bytes));
                 match swap.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-                    Poll::Ready(result) => result.map_err(create_error)?,
+                    Poll::Ready(result) => result,
                     Poll::Pending => {
                         drop(memory);
-                        let is_stored = swap.await.map_err(create_error)?;
+                        let result = swap.await;
                         memory = self.lock_memory();
-                        is_stored
+                        result
                     }
                 }
             };
-            if is_stored {
+            memory.needs_rewrite |= result.is_err()
+                && self.storage.load().ok().is_none_or(|stored| stored.as_deref() == Some(bytes));
+            if result.map_err(create_error)? {
+                memory.needs_rewrite = false;
                 memory.tracker.finish_write(snapshot);
-                return Ok(());
+                let Some(index) = memory.tracker.prepare_index() else { return Ok(()) };
+                drop(memory);
+                if self.storage.swap_index(index_bytes.as_deref(), &index).await.map_err(create_error)? {
+                    return Ok(());
+                }
+                // The index that has won can be that of an older state.
+                update = &|_, _| ();
             }
             check_deadline().map_err(create_error)?;
         }
@@ -257,6 +274,8 @@ mod tests {
         bytes: Mutex<Option<Vec<u8>>>,
         /// Whether it loses each swap to another process.
         is_contended: AtomicBool,
+        /// Whether each swap fails after it has replaced the bytes.
+        fails_flush: AtomicBool,
     }
 
     impl Storage for TestStorage {
@@ -275,7 +294,18 @@ mod tests {
             if !is_contended {
                 *self.bytes.lock().unwrap() = Some(bytes.to_vec());
             }
-            Ok(!is_contended)
+            match self.fails_flush.load(Ordering::Relaxed) {
+                true => Err(io::Error::other("the flush has failed")),
+                false => Ok(!is_contended),
+            }
+        }
+
+        fn load_index(&self) -> io::Result<Option<Vec<u8>>> {
+            Ok(None)
+        }
+
+        async fn swap_index(&self, _: Option<&[u8]>, _: &[u8]) -> io::Result<bool> {
+            unreachable!("it has no sends")
         }
 
         fn back_up_corruption(&self, _: &[u8]) -> io::Result<()> {
@@ -312,6 +342,16 @@ mod tests {
         assert!(describe_write(Arc::new(|| Ok(()))).ends_with("overtook 10000 writes"));
         store.storage.is_contended.store(false, Ordering::Relaxed);
         assert_eq!(describe_write(expired), "ok");
+    }
+
+    #[test]
+    fn bytes_of_a_failed_flush_are_written_again() {
+        let store = create_store();
+        for fails_flush in [true, true, false] {
+            store.storage.fails_flush.store(fails_flush, Ordering::Relaxed);
+            let result = block_on(store.run_write(Arc::new(|| Ok(())), |_, _| ()));
+            assert_eq!((result.is_err(), store.has_unsaved_changes()), (fails_flush, fails_flush));
+        }
     }
 
     #[test]

@@ -70,8 +70,8 @@ async fn expect_one_reorg(
     let VerifiedTip { tip, previous_tip, reorg, .. } = expect_verified(client).await;
     let summary = reorg.map(|reorg| (reorg.orphaned_tip, reorg.common_block.height));
     assert_eq!((previous_tip, summary), (Some(orphaned_tip), Some((orphaned_tip, common_height))), "W45");
-    for client in [client, &network.open_client()] {
-        let next = expect_verified(client).await;
+    // The first of these calls erases the stored notice.
+    for next in [expect_verified(client).await, expect_verified(&network.open_client()).await] {
         assert_eq!((next.previous_tip, next.reorg), (Some(tip), None));
     }
 }
@@ -159,5 +159,43 @@ async fn restored_notices_reach_the_next_process_and_their_own_client() {
         let report = client.sync(TIMEOUT).await.unwrap();
         let orphaned_tip = report.result.unwrap().reorg.map(|reorg| reorg.orphaned_tip);
         assert_eq!((orphaned_tip, report.sends.len()), (Some(shown_tip), 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn crash_after_a_result_repeats_its_notices() {
+    let network = TestNetwork::new(8);
+    std::fs::write(network.get_state_path(), "corrupt").unwrap();
+    for is_crashed in [true, false] {
+        let client = network.open_client();
+        assert!(client.sync(TIMEOUT).await.unwrap().state_recovery.is_some(), "W66");
+        let _ = is_crashed.then(|| std::mem::forget(client));
+    }
+    let _ = network.open_client().send(&build_transaction("main", 1001).0, TIMEOUT).await.unwrap();
+    set_fork(&network, "fork", TIP_HEIGHT - 2, TIP_HEIGHT + 1);
+    for (is_crashed, has_notices) in [(true, true), (true, true), (false, true), (false, false)] {
+        let client = network.open_client();
+        let report = client.sync(TIMEOUT).await.unwrap();
+        let actual = (report.result.unwrap().reorg.is_some(), report.sends.len(), report.state_recovery);
+        assert_eq!(actual, (has_notices, usize::from(has_notices), None), "W66");
+        let _ = is_crashed.then(|| std::mem::forget(client));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_open_clients_that_sync_in_turn_each_report_a_reorg_and_a_stable_send_once() {
+    for step in [1, 100] {
+        let network = TestNetwork::new(8);
+        expect_verified(&network.open_client()).await;
+        let clients = [network.open_client(), network.open_client()];
+        let _ = clients[0].send(&build_transaction("main", 1001).0, TIMEOUT).await.unwrap();
+        for (index, client) in (0..6).zip(clients.iter().cycle()) {
+            set_fork(&network, "fork", TIP_HEIGHT - 2, TIP_HEIGHT + 1 + step * index);
+            let report = client.sync(TIMEOUT).await.unwrap();
+            let actual = (report.result.unwrap().reorg.is_some(), report.sends.len());
+            assert_eq!(actual, (index < 2, usize::from(index < 2)), "step is {step}, index is {index}");
+        }
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert_eq!((report.result.unwrap().reorg, report.sends), (None, Vec::new()));
     }
 }

@@ -1,4 +1,4 @@
-//! A state file that returns keeps its resends, and undoes no withdrawal of an open client.
+//! A state file that returns keeps its resends, and undoes no withdrawal.
 
 use std::{fs, time::Duration};
 
@@ -79,5 +79,76 @@ async fn open_client_reports_a_restore_that_loses_a_resumption() {
         expect_verified(&app).await;
         fs::write(network.get_state_path(), older_state).unwrap();
         assert_eq!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some(), is_resumed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_restores_do_not_revive_a_withdrawn_send() {
+    // After a deletion, the state lacks the send that the app withdraws.
+    for is_deleted in [false, true] {
+        let network = TestNetwork::new(8);
+        let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
+        let older_state = fs::read(network.get_state_path()).unwrap();
+        if is_deleted {
+            fs::remove_file(network.get_state_path()).unwrap();
+        }
+        assert_eq!(network.open_client().withdraw_send(id).await.unwrap().is_none(), is_deleted);
+        clear_pools(&network);
+        for restore_index in 0..3 {
+            fs::write(network.get_state_path(), &older_state).unwrap();
+            sleep(Duration::from_secs(100)).await;
+            let report = network.open_client().sync(TIMEOUT).await.unwrap();
+            let actual = (count_holders(&network, PAYMENT), report.state_recovery.is_some());
+            assert_eq!(actual, (0, true), "is_deleted is {is_deleted}, restore_index is {restore_index}");
+        }
+        // A send that is not listed is not resent after a reorg either.
+        assert_eq!(network.open_client().list_sends().unwrap(), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_that_loses_the_repeat_of_a_withdrawn_send_is_reported() {
+    for is_repeated in [false, true] {
+        let network = TestNetwork::new(8);
+        let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
+        network.open_client().withdraw_send(id).await.unwrap().unwrap();
+        let older_state = fs::read(network.get_state_path()).unwrap();
+        if is_repeated {
+            network.open_client().resume_send(PAYMENT).await.unwrap();
+        }
+        fs::write(network.get_state_path(), older_state).unwrap();
+        assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some(), is_repeated);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removals_of_a_restored_state_explain_no_lost_send() {
+    let network = TestNetwork::new(8);
+    let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
+    network.open_client().withdraw_send(id).await.unwrap();
+    network.open_client().resume_send(PAYMENT).await.unwrap();
+    let backup_directory = tempfile::tempdir().unwrap();
+    fs::rename(&network.directory, &backup_directory).unwrap();
+    let app = network.open_client();
+    assert_eq!(app.send(b"other", Duration::ZERO).await.unwrap().state_recovery, None);
+    fs::remove_dir_all(&network.directory).unwrap();
+    fs::rename(&backup_directory, &network.directory).unwrap();
+    assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some(), "W65");
+    assert_eq!(app.list_sends().unwrap().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_corrupt_or_older_send_index_is_replaced_without_a_report() {
+    let network = TestNetwork::new(8);
+    let path = network.get_state_path().with_added_extension("send-index");
+    let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;
+    network.open_client().withdraw_send(id).await.unwrap();
+    let older_index = fs::read(&path).unwrap();
+    network.open_client().resume_send(PAYMENT).await.unwrap();
+    let index = fs::read(&path).unwrap();
+    for contents in [None, Some(b"corrupt".to_vec()), Some(older_index)] {
+        contents.map_or_else(|| fs::remove_file(&path), |contents| fs::write(&path, contents)).unwrap();
+        expect_verified(&network.open_client()).await;
+        assert_eq!(fs::read(&path).unwrap(), index);
     }
 }

@@ -285,8 +285,6 @@ async fn confirmed_send_of_a_lost_state_is_resent_after_a_reorg_unless_it_was_wi
             if is_withdrawn {
                 let id = app.list_sends().unwrap()[0].id;
                 network.open_client().withdraw_send(id).await.unwrap().unwrap();
-                // No trace remains of a withdrawal that the app has not read.
-                app.list_sends().unwrap();
             }
             contents.map_or_else(|| fs::remove_file(&path), |contents| fs::write(&path, contents)).unwrap();
             if is_replaced {
@@ -331,4 +329,23 @@ async fn send_gains_confirmations_until_it_has_k_although_the_difficulty_has_col
         "{sends:?}"
     );
     assert!(!sends[0].is_stable && sends[2].is_stable && sends[2].confirmation_count >= Some(SUFFIX_LENGTH));
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_that_stays_stable_in_its_block_after_a_reorg_is_not_reported_again() {
+    let (network, _) = confirm_send(TIP_HEIGHT - SUFFIX_LENGTH - 1).await;
+    assert!(network.open_client().list_sends().unwrap()[0].is_stable);
+    reorganize_chain(&network, TIP_HEIGHT - 3);
+    for _ in 0..2 {
+        assert_eq!(sync_sends(&network).await, []);
+        assert!(network.open_client().list_sends().unwrap()[0].is_stable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn check_blocks_does_not_call_a_send_orphaned_that_it_has_not_looked_for() {
+    let (network, _) = confirm_send(TIP_HEIGHT - 2).await;
+    reorganize_chain(&network, TIP_HEIGHT - 3);
+    assert_eq!(sync_send(&network).await.0, Orphaned);
+    assert_eq!(network.open_client().check_blocks(&[], TIMEOUT).await.unwrap().sync.sends, []);
 }

@@ -209,7 +209,8 @@ async fn open_client_does_not_restore_a_send_that_another_one_has_reported_as_no
 
 #[tokio::test(start_paused = true)]
 async fn lost_state_does_not_revive_a_send_that_another_client_has_withdrawn() {
-    for contents in [None, Some(""), Some("corrupt")] {
+    let cases = [None, Some(""), Some("corrupt")].map(|contents| [(contents, false), (contents, true)]);
+    for (contents, has_index) in cases.concat() {
         let network = TestNetwork::new(8);
         let app = network.open_client();
         let id = app.send(PAYMENT, TIMEOUT).await.unwrap().id;
@@ -217,15 +218,18 @@ async fn lost_state_does_not_revive_a_send_that_another_client_has_withdrawn() {
         clear_pools(&network);
         let path = network.get_state_path();
         contents.map_or_else(|| fs::remove_file(&path), |contents| fs::write(&path, contents)).unwrap();
+        if !has_index {
+            fs::remove_file(path.with_added_extension("send-index")).unwrap();
+        }
         sleep(Duration::from_secs(100)).await;
         assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
         assert_eq!(count_holders(&network, PAYMENT), 0);
 
-        // A repeat makes calls resend it again.
-        let _ = app.send(PAYMENT, Duration::ZERO).await.unwrap();
+        // A repeat makes calls resend it again, unless the send index has kept its withdrawal.
+        assert_eq!(app.send(PAYMENT, Duration::ZERO).await.unwrap().is_withdrawn, has_index);
         sleep(Duration::from_secs(100)).await;
         expect_verified(&app).await;
-        assert_eq!(count_holders(&network, PAYMENT), 8);
+        assert_eq!(count_holders(&network, PAYMENT), if has_index { 0 } else { 8 });
     }
 }
 
@@ -301,7 +305,7 @@ async fn open_client_never_reports_a_send_of_a_deleted_state_as_not_sent() {
         }
         fs::remove_file(network.get_state_path()).unwrap();
         if is_recreated {
-            expect_verified(&network.open_client()).await;
+            assert!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some());
             assert_eq!(app.list_sends().unwrap().len(), 1);
         }
         let report = app.send(PAYMENT, Duration::ZERO).await.unwrap();
@@ -321,6 +325,7 @@ async fn new_client_never_reports_an_accepted_send_as_not_sent_after_an_older_st
     fs::write(network.get_state_path(), older_state).unwrap();
     let report = network.open_client().send(PAYMENT, Duration::ZERO).await.unwrap();
     assert_ne!(report.status, NotSent, "W24: an accepted send was reported as not_sent");
+    assert!(report.state_recovery.unwrap().contains("older copy"));
     expect_verified(&network.open_client()).await;
 }
 
@@ -548,4 +553,33 @@ async fn dropped_send_that_cannot_be_stored_is_reported_by_the_next_result() {
     let state_recovery = client.sync(TIMEOUT).await.unwrap().state_recovery.expect("W64");
     assert!(state_recovery.contains(&compute_transaction_id(PAYMENT).to_string()), "{state_recovery}");
     expect_verified(&client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_client_detects_the_deletion_of_a_state_that_has_held_a_send() {
+    for (has_send, expected_status) in [(false, NotSent), (true, Unknown)] {
+        let network = TestNetwork::new(8);
+        expect_verified(&network.open_client()).await;
+        if has_send {
+            let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+        }
+        fs::remove_file(network.get_state_path()).unwrap();
+        assert_eq!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some(), has_send);
+        let options = SendOptions { is_first_attempt: !has_send };
+        let report = network.open_client().send_with_options(PAYMENT, Duration::ZERO, options).await.unwrap();
+        assert_eq!((report.status, report.state_recovery), (expected_status, None));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_corruption_is_reported_once_whichever_call_is_first() {
+    let network = TestNetwork::new(8);
+    fs::write(network.get_state_path(), "corrupt").unwrap();
+    let client = network.open_client();
+    assert!(client.send(PAYMENT, TIMEOUT).await.unwrap().state_recovery.is_some());
+    assert_eq!(client.sync(TIMEOUT).await.unwrap().state_recovery, None, "W81");
+    for _ in 0..2 {
+        fs::write(network.get_state_path(), "corrupt").unwrap();
+        assert!(client.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+    }
 }

@@ -107,7 +107,7 @@ async fn stored_tip_is_the_last_verified_one_with_its_age() {
 async fn newer_version_and_other_network_are_refused_and_kept() {
     let network = TestNetwork::new(8);
     let client = network.open_client();
-    let content = b"SBWS\x06any later layout";
+    let content = b"SBWS\x07any later layout";
     let newer_file = [&content[..], &Sha256::digest(content)].concat();
     fs::write(network.get_state_path(), &newer_file).unwrap();
     for error in [try_open(&network, network.network_file.clone()).err(), client.sync(TIMEOUT).await.err()] {
@@ -115,7 +115,7 @@ async fn newer_version_and_other_network_are_refused_and_kept() {
             error
                 .unwrap()
                 .to_string()
-                .ends_with("has format version 6, but this release reads only versions up to 5")
+                .ends_with("has format version 7, but this release reads only versions up to 6")
         );
     }
     assert_eq!(fs::read(network.get_state_path()).unwrap(), newer_file);
@@ -215,6 +215,7 @@ async fn saved_file_keeps_its_symbolic_link_and_its_mode() {
     let target = network.directory.path().join("shared/real.state");
     symlink("shared/real.state", network.get_state_path()).unwrap();
     expect_verified(&network.open_client()).await;
+    assert_eq!(fs::metadata(&target).unwrap().permissions().mode() & 0o777, 0o600);
     for (mode, height) in [0o600, 0o400, 0o664].into_iter().zip(TIP_HEIGHT + 1..) {
         fs::set_permissions(&target, fs::Permissions::from_mode(mode)).unwrap();
         network.set_prover(&build_main_prover(height));

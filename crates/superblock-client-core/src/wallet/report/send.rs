@@ -35,7 +35,7 @@ pub struct SendReport {
     pub reason: Option<UndecidedReason>,
     /// If no peer accepted it and it is not withdrawn, the time to wait before the next call.
     pub retry_after: Option<Duration>,
-    /// Set, with the cause, if the state file was corrupt and has been replaced.
+    /// Set, with the cause, if the state file was corrupt, deleted or restored, or lacks a cancelled send.
     pub state_recovery: Option<String>,
     /// Set if the state could not be written. `status` is valid, but the transaction may be unsent and unstored,
     /// so send the same bytes again.

@@ -103,8 +103,8 @@ pub struct SyncReport {
     /// [`UndecidedReason::Overloaded`]: this client is then admitted at that time. A confirmation also has it with a verified
     /// tip, if busy peers have deferred its search beyond the timeout.
     pub retry_after: Option<Duration>,
-    /// The stored sends that this call checked: those that were not stable, or that a reorg reached. It also has
-    /// each stable one that this client has not returned, unless a result had shown it before the client opened.
+    /// The stored sends that this call checked, and that are not stable. It also has each stable one that this client
+    /// has not returned with that block, unless a result had shown it before the client opened.
     pub sends: Vec<SentPayment>,
     /// `None` if no peer answered.
     pub carrier: Option<Carrier>,
@@ -112,7 +112,7 @@ pub struct SyncReport {
     pub list_version: u64,
     /// Set if no peer answered and the cause is on this device's side.
     pub network_failure: Option<NetworkFailure>,
-    /// Set, with the cause, if the state file was corrupt or deleted, and has been replaced. Unless this client
+    /// Set, with the cause, if the state file was corrupt, deleted or restored, or lacks a cancelled send. Unless this client
     /// had read it before, the earlier tip is lost, so a reorg could not be detected.
     pub state_recovery: Option<String>,
     /// Set if the state could not be written. The tip is valid, and the next sync writes again.

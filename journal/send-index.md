@@ -1,0 +1,19 @@
+# The send index: how a new client notices a lost state
+
+**Problem.** A client that opens a deleted or restored state cannot tell that from the state alone. It then resends withdrawn transactions, and never resends lost ones ([W65](bugs/w65-restored-state-unreported.md)).
+Some record must exist outside the state, and iOS permits no lock to keep the two consistent.
+
+| option | result |
+|---|---|
+| Inode stamps, as in 0.4.0 | A harmless copy looks like a restore, a stamp needs a provisional twin during each write, and a browser has none. |
+| A counter in a second file | It detects a restore, but cannot keep the withdrawals. |
+| A second copy of the sends | Up to 2 MiB more for each send, and a deleted wallet would keep its transactions. |
+| **The ids of the sends and withdrawals in a second file** | Built. 32 bytes for each. |
+
+A writer stores the state and then the index, each by compare-and-swap. A reader loads the index and then the state. So the index is never ahead of an intact state, whoever is killed or suspended, and a missing, corrupt or old index is only replaced.
+The comparison is the one that an open client already made with its last contents.
+
+That comparison explained missing records by a count of removals, which a backup of another history can exceed. An id for each history would not help, because two backups of one wallet diverge too.
+So the state lists its last 4,096 removed ids, and only removals beyond those are explained by their count. That is format 6. A state with an empty list is still written as format 5, so 0.5.0 can share most states.
+
+A wrong guess: the lost ids could be recorded as removals, so that the recovered state agrees with the old index at once. An open client that still has their bytes would then no longer restore them.
