@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from support import TIMEOUT_SECONDS, Devnet
@@ -50,6 +51,48 @@ threading.Thread(target=client.sync, daemon=True).start()
 has_started.wait()
 """
 
+# The chain does not grow, so the follower's second wait never ends by itself.
+FOLLOWING_WALLET = """
+import asyncio, sys
+from superblock import *
+
+async def follow_chain():
+    async for update in Follower(WalletClient(sys.argv[1], sys.argv[2])):
+        loop.call_soon(sys.exit)
+
+loop = asyncio.new_event_loop()
+task = loop.create_task(follow_chain())
+loop.run_forever()
+"""
+
+SERVICE_WALLET = """
+import asyncio, os, sys, threading
+from superblock import *
+
+def run_service():
+    threading.main_thread().join()
+    try:
+        threading.Thread(target=int).start()
+    except RuntimeError:
+        # Python 3.12.0 to 3.12.2 start no thread from here on.
+        os._exit(0)
+    try:
+        asyncio.run(AsyncWalletClient(WalletClient(sys.argv[1], sys.argv[2])).sync())
+    except WalletError:
+        os._exit(1)
+
+threading.Thread(target=run_service).start()
+"""
+
+SYNCING_WALLET = """
+import os, sys
+from superblock import *
+
+client = WalletClient(sys.argv[1], sys.argv[2])
+exit_status = int(client.sync().state_recovery is not None)
+(os._exit if sys.argv[3] == "crash" else sys.exit)(exit_status)
+"""
+
 
 def run_wallet(source: str, *arguments: str) -> int:
     return subprocess.run([sys.executable, "-c", source, *arguments], timeout=TIMEOUT_SECONDS, check=False).returncode
@@ -62,3 +105,16 @@ def test_child_that_is_forked_during_a_call_can_sync(devnet: Devnet, state_path:
 
 def test_exit_during_a_call_with_a_listener_does_not_abort(devnet: Devnet, state_path: str) -> None:
     assert run_wallet(EXITING_WALLET, devnet.network_path, state_path) == 0
+
+
+@pytest.mark.parametrize("source", [FOLLOWING_WALLET, SERVICE_WALLET], ids=["follower", "service"])
+def test_asynchronous_call_neither_delays_the_exit_nor_needs_the_main_thread(
+    devnet: Devnet, state_path: str, source: str
+) -> None:
+    assert run_wallet(source, devnet.network_path, state_path) == 0, "W79"
+
+
+def test_notice_is_repeated_after_a_crash_and_not_after_an_exit(devnet: Devnet, state_path: str) -> None:
+    Path(state_path).write_text("corrupt")
+    endings = ["crash", "exit", "exit"]
+    assert [run_wallet(SYNCING_WALLET, devnet.network_path, state_path, ending) for ending in endings] == [1, 1, 0]

@@ -45,6 +45,10 @@ fn parse_hash(name: &str, text: &str) -> Result<Hash, JsValue> {
     text.parse().map_err(|cause| create_error("invalid_argument", &format!("invalid {name}: {cause}")))
 }
 
+fn parse_hashes(name: &str, texts: &[String]) -> Result<Vec<Hash>, JsValue> {
+    texts.iter().map(|text| parse_hash(name, text)).collect()
+}
+
 fn convert_duration(milliseconds: u32) -> Duration {
     Duration::from_millis(milliseconds.into())
 }
@@ -206,6 +210,33 @@ impl Client {
     pub fn confirm(&self, id: &str, timeout_ms: u32, cancellation: Promise) -> Result<Promise, JsValue> {
         let (id, timeout) = (parse_hash("transactionId", id)?, convert_duration(timeout_ms));
         Ok(self.run_call(cancellation, async move |wallet| wallet.confirm(id, timeout).await))
+    }
+
+    /// See [`Wallet::confirm_many`].
+    #[wasm_bindgen(js_name = confirmMany)]
+    pub fn confirm_many(
+        &self,
+        ids: Vec<String>,
+        timeout_ms: u32,
+        cancellation: Promise,
+    ) -> Result<Promise, JsValue> {
+        let (ids, timeout) = (parse_hashes("transactionIds", &ids)?, convert_duration(timeout_ms));
+        Ok(self.run_call(cancellation, async move |wallet| wallet.confirm_many(&ids, timeout).await))
+    }
+
+    /// See [`Wallet::check_blocks`]. `hashes` and `heights` have the same order.
+    #[wasm_bindgen(js_name = checkBlocks)]
+    pub fn check_blocks(
+        &self,
+        hashes: Vec<String>,
+        heights: Vec<f64>,
+        timeout_ms: u32,
+        cancellation: Promise,
+    ) -> Result<Promise, JsValue> {
+        let blocks = parse_hashes("blocks", &hashes)?.into_iter().zip(heights);
+        let blocks = Vec::from_iter(blocks.map(|(hash, height)| BlockId { height: height as u64, hash }));
+        let timeout = convert_duration(timeout_ms);
+        Ok(self.run_call(cancellation, async move |wallet| wallet.check_blocks(&blocks, timeout).await))
     }
 
     /// See [`Wallet::get_stored_tip`].

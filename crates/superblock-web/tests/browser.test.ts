@@ -127,6 +127,53 @@ test("concurrent swaps of two tabs in IndexedDB are atomic", async (context) => 
   assert.equal(Math.max(...lengths), 100);
 });
 
+test("a tab that stops during a swap blocks no other, and overwrites no later swap", async (context) => {
+  const profile = await createProfile(context);
+  const [stopped, active] = [
+    await profile.openBlankPage(devnet.networkText),
+    await profile.openBlankPage(devnet.networkText),
+  ];
+  const session = await profile.context.newCDPSession(stopped);
+  await session.send("Debugger.enable");
+  const incrementLength = async (swapCount: number) => {
+    const storage = new library.IndexedDbStorage("stopped");
+    for (let index = 0; index < swapCount; index++) {
+      const bytes = await storage.load();
+      await storage.compareAndSwap(bytes, new Uint8Array((bytes?.length ?? 0) + 1));
+    }
+    return (await storage.load())?.length;
+  };
+  let expectedLength = await active.evaluate(incrementLength, 1);
+  // The tab stops before its write starts, or when the write's first request has succeeded.
+  for (const isBeforeWrite of [true, false]) {
+    const pause = new Promise((resolve) => session.once("Debugger.paused", resolve));
+    const swap = stopped.evaluate(async (stopsAtOnce) => {
+      const [stopTab, { transaction }] = [new Function("debugger") as () => void, IDBDatabase.prototype];
+      IDBDatabase.prototype.transaction = function (name, mode, options) {
+        if (mode !== "readwrite") {
+          return transaction.call(this, name, mode, options);
+        }
+        IDBDatabase.prototype.transaction = transaction;
+        if (stopsAtOnce) {
+          stopTab();
+        }
+        const write = transaction.call(this, name, mode, options);
+        write.addEventListener("success", () => stopsAtOnce || stopTab(), { capture: true, once: true });
+        return write;
+      };
+      const storage = new library.IndexedDbStorage("stopped");
+      const bytes = await storage.load();
+      return storage.compareAndSwap(bytes, new Uint8Array(bytes!.length + 1));
+    }, isBeforeWrite);
+    await pause;
+    expectedLength! += isBeforeWrite ? 5 : 6;
+    const length = await Promise.race([active.evaluate(incrementLength, 5), sleep(30_000, "blocked", { ref: false })]);
+    await session.send("Debugger.resume");
+    const actual = [length, await swap, await active.evaluate(incrementLength, 0)];
+    assert.deepEqual(actual, [expectedLength, !isBeforeWrite, expectedLength], "W78");
+  }
+});
+
 test("a send requests persistence, and a new page reports the loss of the database", async (context) => {
   const profile = await createProfile(context);
   const page = await profile.openBlankPage(devnet.networkText);

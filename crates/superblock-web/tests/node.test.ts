@@ -1,8 +1,13 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
+import { execFile, spawn } from "node:child_process";
+import dns from "node:dns";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { connect } from "node:net";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 import { gzipSync } from "node:zlib";
 import { type CallOptions, type Progress, type StateStorage, WalletClient, type WalletErrorCode } from "superblock";
@@ -78,6 +83,13 @@ test("a client syncs, sends and confirms, with the fields of the commands and of
   await waitUntil("the payment is mined", async () => (await client.confirm(send.id)).status === "confirmed");
   const confirmation = await client.confirm(send.id);
   assert.equal((await client.confirm("00".repeat(32))).paymentStatus, "unknown");
+  const { payments } = await client.confirmMany(["00".repeat(32), send.id]);
+  const block = payments[1]!.block!;
+  const { blocks } = await client.checkBlocks([block, { hash: block.hash, height: 1 }]);
+  assert.deepEqual(
+    [...payments, ...blocks].map(({ status }) => status),
+    ["unknown", "confirmed", "on_chain", "orphaned"],
+  );
 
   const transactionPath = join(devnet.directory, "transaction");
   writeFileSync(transactionPath, "pay 7");
@@ -92,7 +104,7 @@ test("a client syncs, sends and confirms, with the fields of the commands and of
     assert.deepEqual(listFields(result), listFields(expected));
   }
   const declarations = readFileSync("node_modules/superblock/results.d.ts", "utf8");
-  const names = JSON.stringify([sync, send, confirmation, stored, events]).matchAll(/"(\w+)":/g);
+  const names = JSON.stringify([sync, send, confirmation, stored, events, blocks]).matchAll(/"(\w+)":/g);
   assert.deepEqual(
     [...names].map((match) => match[1]).filter((name) => !declarations.includes(` ${name}: `)),
     [],
@@ -182,6 +194,30 @@ test("a send that another client withdraws before a connection is ready never le
   assert.deepEqual([isWithdrawn, acceptedPeerCount], [true, 0], "W63");
 });
 
+test("a slow connect to a name's first address outlasts the failure of its second", async (context) => {
+  // The stopped server's queue is full, so it drops the first SYN.
+  const script = `const server = net.createServer((socket) => socket.on("data", () => console.log("request")));
+    server.listen({ host: "127.0.0.1", port: 0, backlog: 1 }, () => console.log(server.address().port));`;
+  const server = spawn(process.execPath, ["--eval", script]);
+  const port = Number(String(await once(server.stdout, "data")));
+  server.kill("SIGSTOP");
+  const fillers = [0, 1, 2, 3].map(() => connect(port, "127.0.0.1").on("error", () => {}));
+  context.after(() => [server.kill("SIGKILL"), ...fillers.map((filler) => filler.destroy())]);
+  await once(fillers[1]!, "connect");
+  const addresses = [
+    { address: "127.0.0.1", family: 4 },
+    { address: "::1", family: 6 },
+  ];
+  context.mock.method(dns, "lookup", (_: string, __: object, onResult: Function) => onResult(null, addresses));
+  const { runtime } = await import(pathToFileURL("node_modules/superblock/host.js").href);
+  const socket = runtime.createWebSocket(`ws://entry.test:${port}`);
+  const failure = new Promise((resolve) => socket.addEventListener("error", () => resolve("error")));
+  await sleep(600);
+  server.kill("SIGCONT");
+  assert.equal(await Promise.race([failure, once(server.stdout, "data").then(String)]), "request\n", "W84");
+  socket.close();
+});
+
 test("a full storage fails a first attempt, and a sync reports it", async () => {
   const storage = Object.assign(new MemoryStorage(), { isFull: true });
   const client = await WalletClient.open(devnet.networkText, { storage });
@@ -239,6 +275,8 @@ test("bad input gives a WalletError that names it", async () => {
     [() => client.send(new Uint8Array()), "invalid_argument", /0 bytes/],
     [() => client.send(new Uint8Array(20_000)), "invalid_argument", /20000 bytes/],
     [() => client.confirm("é".repeat(32)), "invalid_argument", /transactionId/],
+    [() => client.confirmMany("text" as never), "invalid_argument", /transactionIds: expected an array/],
+    [() => client.checkBlocks([{ hash: "00".repeat(32), height: -1 }]), "invalid_argument", /blocks.height/],
     [() => client.importPeerList(new Uint8Array(5)), "network_file", /no publisher/],
     [() => client.follow({ intervalMs: Infinity }), "invalid_argument", /intervalMs/],
     [

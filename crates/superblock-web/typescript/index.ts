@@ -2,8 +2,10 @@ import { WalletError } from "./error.js";
 import { panicState, runtime } from "./host.js";
 import type {
   BlockId,
+  BlocksResult,
   ConfirmResult,
   FollowUpdate,
+  PaymentsResult,
   Progress,
   SendResult,
   SentPayment,
@@ -68,6 +70,16 @@ function checkString(name: string, value: string): string {
 
 function checkBytes(name: string, value: Uint8Array): Uint8Array {
   checkArgument(value instanceof Uint8Array, name, "a Uint8Array");
+  return value;
+}
+
+function checkArray<Item>(name: string, value: readonly Item[]): Item[] {
+  checkArgument(Array.isArray(value), name, "an array");
+  return [...value];
+}
+
+function checkHeight(name: string, value: number): number {
+  checkArgument(Number.isSafeInteger(value) && value >= 0, name, "a whole number");
   return value;
 }
 
@@ -179,13 +191,29 @@ export class WalletClient {
     );
   }
 
+  /** Confirms all of `transactionIds` with one sync. */
+  confirmMany(transactionIds: readonly string[], options: CallOptions = {}): Promise<PaymentsResult> {
+    return runCall(options.signal, (cancellation) => {
+      const ids = checkArray("transactionIds", transactionIds).map((id) => checkString("transactionIds", id));
+      return this.#client.confirmMany(ids, getTimeoutMs(options), cancellation);
+    });
+  }
+
+  /** Syncs, then checks which of `blocks` are still on the chain. It reveals no transaction id. */
+  checkBlocks(blocks: readonly BlockId[], options: CallOptions = {}): Promise<BlocksResult> {
+    return runCall(options.signal, (cancellation) => {
+      const hashes = checkArray("blocks", blocks).map((block) => checkString("blocks.hash", block?.hash));
+      const heights = Float64Array.from(blocks, (block) => checkHeight("blocks.height", block.height));
+      return this.#client.checkBlocks(hashes, heights, getTimeoutMs(options), cancellation);
+    });
+  }
+
   /** Returns a follower for `for await`. `timeoutMs` limits each of its syncs. */
   follow({ intervalMs = DEFAULT_INTERVAL_MS, ...options }: FollowOptions = {}): Follower {
     const follower = this.#client.follow(checkDuration("intervalMs", intervalMs), getTimeoutMs(options));
     return {
       watchPayment(transactionId, lastBlock) {
-        const height = lastBlock ? lastBlock.height : 0;
-        checkArgument(Number.isSafeInteger(height) && height >= 0, "lastBlock.height", "a whole number");
+        const height = lastBlock ? checkHeight("lastBlock.height", lastBlock.height) : 0;
         const hash = lastBlock && checkString("lastBlock.hash", lastBlock.hash);
         follower.watchPayment(checkString("transactionId", transactionId), hash, height);
       },

@@ -142,6 +142,18 @@ export interface ConfirmResult extends Omit<Payment, "id" | "status"> {
   sync: SyncResult;
 }
 
+export interface PaymentsResult {
+  /** One for each id, in order. */
+  payments: Payment[];
+  sync: SyncResult;
+}
+
+export interface BlocksResult {
+  /** One for each block, in order. After `orphaned`, confirm its payments again. */
+  blocks: { block: BlockId; status: "on_chain" | "orphaned" | "unknown"; confirmationCount: number | null }[];
+  sync: SyncResult;
+}
+
 export type FollowUpdate = SyncResult & {
   /** Every watched payment. */
   payments: Payment[];

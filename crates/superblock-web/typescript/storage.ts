@@ -24,6 +24,8 @@ export interface SendIndexStorage {
 
 const DATABASE_NAME = "superblock";
 const STORE_NAME = "states";
+/** The bits of the number of swaps. */
+const LEVELS = Array.from({ length: 53 }, (_, level) => level);
 
 function hasBytes(value: unknown, expected: Uint8Array | undefined): boolean {
   if (!(value instanceof Uint8Array) || expected === undefined) {
@@ -72,24 +74,60 @@ export class IndexedDbStorage implements StateStorage {
   }
 
   async load(): Promise<Uint8Array | undefined> {
-    return (await this.#runTransaction("readonly", (store) => store.get(this.#key))).result;
+    return (await this.#readRecord()).bytes;
   }
 
+  /**
+   * A comparison inside the write would need this tab's JavaScript, so a frozen tab would block all others. Instead the
+   * database rejects the write if another has followed the read. It has a key for each aligned range of a power of two
+   * in the numbers of the earlier swaps, and a swap adds the keys of all ranges that contain its own number.
+   */
   async compareAndSwap(expected: Uint8Array | undefined, bytes: Uint8Array): Promise<boolean> {
-    const request = await this.#runTransaction("readwrite", (store) => {
-      const read = store.get(this.#key);
-      read.addEventListener("success", () => hasBytes(read.result, expected) && store.put(bytes, this.#key));
-      return read;
-    });
-    return hasBytes(request.result, expected);
+    const { bytes: storedBytes, swapCount } = await this.#readRecord();
+    if (!hasBytes(storedBytes, expected)) {
+      return false;
+    }
+    const getRangeIndex = (number: number, level: number) => Math.floor(number / 2 ** level);
+    let replaced: IDBRequest;
+    try {
+      replaced = await this.#runTransaction("readwrite", (store) => {
+        const read = store.get(this.#key);
+        LEVELS.forEach((level) => store.add(true, [this.#key, level, getRangeIndex(swapCount, level)]));
+        store.delete(IDBKeyRange.bound([this.#key, 0], [this.#key, LEVELS.length]));
+        for (const level of LEVELS.filter((bit) => getRangeIndex(swapCount + 1, bit) % 2 === 1)) {
+          store.put(true, [this.#key, level, getRangeIndex(swapCount + 1, level) - 1]);
+        }
+        store.put(swapCount + 1, [this.#key]);
+        store.put(bytes, this.#key);
+        return read;
+      });
+    } catch (error) {
+      if ((await this.#readRecord()).swapCount === swapCount) {
+        throw error;
+      }
+      return false;
+    }
+    // A tab of release 0.5.0 does not count its swaps, so this one may have to undo its own.
+    if (replaced.result instanceof Uint8Array && !hasBytes(replaced.result, expected)) {
+      return !(await this.compareAndSwap(bytes, replaced.result));
+    }
+    return true;
   }
 
   async backUpCorruption(bytes: Uint8Array): Promise<void> {
     await this.#runTransaction("readwrite", (store) => store.put(bytes, `${this.#key}.corrupt`));
   }
 
+  async #readRecord(): Promise<{ bytes: Uint8Array | undefined; swapCount: number }> {
+    const [bytes, count] = await this.#runTransaction(
+      "readonly",
+      (store) => [store.get(this.#key), store.get([this.#key])] as const,
+    );
+    return { bytes: bytes.result, swapCount: count.result ?? 0 };
+  }
+
   /** Resolves after the commit. No connection stays open, so none blocks a deletion or outlives the site's data. */
-  #runTransaction(mode: IDBTransactionMode, start: (store: IDBObjectStore) => IDBRequest): Promise<IDBRequest> {
+  #runTransaction<Requests>(mode: IDBTransactionMode, start: (store: IDBObjectStore) => Requests): Promise<Requests> {
     const opening = new Promise<IDBDatabase>((resolve, reject) => {
       const request = indexedDB.open(DATABASE_NAME, 1);
       request.addEventListener("upgradeneeded", () => request.result.createObjectStore(STORE_NAME));
@@ -97,11 +135,13 @@ export class IndexedDbStorage implements StateStorage {
       request.addEventListener("error", () => reject(request.error));
     });
     return opening.then((database) =>
-      new Promise<IDBRequest>((resolve, reject) => {
+      new Promise<Requests>((resolve, reject) => {
         const transaction = database.transaction(STORE_NAME, mode, { durability: "strict" });
-        const request = start(transaction.objectStore(STORE_NAME));
-        transaction.addEventListener("complete", () => resolve(request));
+        const requests = start(transaction.objectStore(STORE_NAME));
+        transaction.addEventListener("complete", () => resolve(requests));
         transaction.addEventListener("abort", () => reject(transaction.error));
+        // An automatic commit would wait for this tab's event loop.
+        transaction.commit();
       }).finally(() => database.close()),
     );
   }

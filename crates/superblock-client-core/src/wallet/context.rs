@@ -49,7 +49,7 @@ pub struct Wallet<P: Platform> {
     state_cache: ProcessLocal<Mutex<StateCache>>,
     /// Used only without a state file.
     pub(super) unsaved_sends: std::sync::Mutex<SendLedger>,
-    pub(super) own_notices: std::sync::Mutex<OwnNotices>,
+    pub(super) own_notices: ProcessLocal<std::sync::Mutex<OwnNotices>>,
     /// Whether a change of the stored notices may exist only in memory.
     pub(super) has_unsaved_notices: AtomicBool,
     pub(super) network_change: Signal,
@@ -82,7 +82,7 @@ impl<P: Platform> Wallet<P> {
             store,
             state_cache: ProcessLocal::new(Mutex::new(state_cache)),
             unsaved_sends: Default::default(),
-            own_notices: OwnNotices { tip_notice, ..OwnNotices::default() }.into(),
+            own_notices: ProcessLocal::new(OwnNotices { tip_notice, ..OwnNotices::default() }.into()),
             has_unsaved_notices: AtomicBool::default(),
             network_change: Signal::default(),
             tickets: Tickets::default(),

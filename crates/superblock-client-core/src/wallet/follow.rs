@@ -148,13 +148,10 @@ impl<P: Platform> Follower<P> {
         self.client.save_notices(Duration::ZERO);
         loop {
             self.wait_for_next_sync().await;
-            if let Some(restored) = &mut *self.watchlist.lock_restored_update() {
-                self.known_sends.remove_sends(&restored.send_ids);
-                restored.has_started_sync = true;
-            }
             // The call reads the state file after this, so it adopts no less work than the process that
             // confirmed one of these blocks.
-            let entries = self.watchlist.lock_entries().clone();
+            let (entries, restored_send_ids) = self.watchlist.begin_sync();
+            self.known_sends.remove_sends(&restored_send_ids);
             let payments: Vec<_> = entries.iter().map(|(id, entry)| (*id, entry.block)).collect();
             let proven_blocks: Vec<_> = entries.values().filter_map(|entry| entry.proven_block).collect();
             let is_repeated = entries.values().all(|entry| {

@@ -5,14 +5,16 @@
 //! call of any process reports it.
 
 use std::{
-    sync::{MutexGuard, PoisonError, atomic::Ordering},
+    sync::{MutexGuard, atomic::Ordering},
     time::Duration,
 };
 
 use superblock_chain::Hash;
 use superblock_proof::Proof;
 
-use super::{Platform, SyncReport, Wallet, state_cache::OwnNotices, store::FileContents};
+use super::{
+    Platform, SyncReport, Wallet, process_local::lock_mutex, state_cache::OwnNotices, store::FileContents,
+};
 use crate::state::{KnownStableSends, Reorg, SendLedger, TipNotice};
 
 impl<P: Platform> Drop for Wallet<P> {
@@ -43,7 +45,9 @@ impl<P: Platform> Wallet<P> {
     }
 
     pub(super) fn lock_own_notices(&self) -> MutexGuard<'_, OwnNotices> {
-        self.own_notices.lock().unwrap_or_else(PoisonError::into_inner)
+        lock_mutex(self.own_notices.get_or_inherit(|parent| {
+            parent.try_lock().map(|notices| notices.clone()).unwrap_or_default().into()
+        }))
     }
 
     /// Applies `update` in memory. Only this client sees the change until its next write.

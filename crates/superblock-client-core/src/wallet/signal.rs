@@ -11,17 +11,24 @@ use std::{
 use event_listener::Event;
 use futures_lite::future::or;
 
+use super::ProcessLocal;
+
 /// An event that can repeat.
 #[derive(Debug, Default)]
 pub(super) struct Signal {
     count: AtomicU64,
-    event: Event,
+    /// It has a lock of its own.
+    event: ProcessLocal<Event>,
 }
 
 impl Signal {
+    fn get_event(&self) -> &Event {
+        self.event.get_or_inherit(|_| Event::new())
+    }
+
     pub(super) fn notify_all(&self) {
         self.count.fetch_add(1, Ordering::SeqCst);
-        self.event.notify(usize::MAX);
+        self.get_event().notify(usize::MAX);
     }
 
     /// Waits for a notification after this call, not after the first poll.
@@ -31,7 +38,7 @@ impl Signal {
 
     async fn wait_for_count(&self, count: u64) {
         loop {
-            let listener = self.event.listen();
+            let listener = self.get_event().listen();
             if self.count.load(Ordering::SeqCst) >= count {
                 return;
             }

@@ -10,7 +10,7 @@ use super::{
 use crate::state::{KnownStableSends, Reorg, State, TipNotice};
 
 /// What this client must report, even if another process erases the stored notices first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct OwnNotices {
     /// That of the state when it was opened, with the reorgs of discarded reports.
     pub(super) tip_notice: Option<TipNotice>,

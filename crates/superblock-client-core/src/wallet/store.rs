@@ -4,13 +4,13 @@ use std::{
     io,
     path::Path,
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    sync::{Arc, Mutex, MutexGuard},
     task::{Context, Poll, Waker},
 };
 
 use superblock_chain::Consensus;
 
-use super::{ClientError, DeadlineCheck, ProcessLocal, Storage};
+use super::{ClientError, DeadlineCheck, ProcessLocal, Storage, process_local::lock_mutex};
 use crate::{
     state::{FORMAT_VERSION, FormatError, ListPublisher, SendLedger, SignedList, State, StateTracker},
     sync::StoredChain,
@@ -50,10 +50,6 @@ struct Loaded {
     index_bytes: Option<Vec<u8>>,
     /// The cause, if `bytes` are corrupt.
     corruption: Option<String>,
-}
-
-fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Memory {

@@ -4,9 +4,8 @@ import asyncio
 import atexit
 import threading
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import suppress
-from functools import partial
 from typing import Any, Generic, TypeVar
 
 from ._errors import WalletError
@@ -16,7 +15,19 @@ Result = TypeVar("Result")
 
 DEFAULT_TIMEOUT_MS = 45000
 
-atexit.register(disable_progress_listeners)
+running_calls: dict[threading.Thread, Cancellation] = {}
+
+
+@atexit.register
+def end_running_calls() -> None:
+    """Cancels the calls that nothing awaits any more, and waits until their sends are stored."""
+    disable_progress_listeners()
+    # A forked child has none of its parent's threads.
+    calls = {thread: cancellation for thread, cancellation in running_calls.copy().items() if thread.is_alive()}
+    for cancellation in calls.values():
+        cancellation.cancel()
+    for thread in calls:
+        thread.join()
 
 
 class UndoableCall(Generic[Result]):
@@ -43,16 +54,29 @@ class UndoableCall(Generic[Result]):
             self.undo(result)
 
 
-def start_thread(call: Callable[[], Result]) -> Future[Result] | None:
-    """Returns `None` if no thread can start, as at a limit on threads or in an `atexit` handler."""
-    # Waiting followers would exhaust a shared executor.
-    executor = ThreadPoolExecutor(thread_name_prefix="superblock")
+def start_thread(call: Callable[[Cancellation], Result], cancellation: Cancellation) -> Future[Result] | None:
+    """Returns `None` if no thread can start, as at a limit on threads."""
+    future: Future[Result] = Future()
+
+    def run_call() -> None:
+        try:
+            future.set_result(call(cancellation))
+        except BaseException as error:
+            future.set_exception(error)
+        finally:
+            del running_calls[thread]
+
+    # The interpreter joins an executor's threads before `end_running_calls`, and an executor refuses all work once the
+    # main thread has returned.
+    thread = threading.Thread(target=run_call, name="superblock", daemon=True)
+    running_calls[thread] = cancellation
+    future.set_running_or_notify_cancel()
     try:
-        return executor.submit(call)
+        thread.start()
     except RuntimeError:
+        del running_calls[thread]
         return None
-    finally:
-        executor.shutdown(wait=False)
+    return future
 
 
 def cancel_and_wait(cancellation: Cancellation, future: Future[Result] | None) -> None:
@@ -80,7 +104,7 @@ def run_interruptibly(
     undoable, future = UndoableCall(call, undo), None
     try:
         try:
-            future = start_thread(partial(undoable.run_call, cancellation))
+            future = start_thread(undoable.run_call, cancellation)
             return future.result() if future else undoable.run_call(cancellation)
         finally:
             cancel_and_wait(cancellation, future)
@@ -115,7 +139,7 @@ async def run_async(
     If `overrides_cancellation` accepts the outcome of a cancelled call, the task gets it, and is cancelled afterwards.
     """
     cancellation, undoable = Cancellation(), UndoableCall(call, undo)
-    if not (thread_future := start_thread(partial(undoable.run_call, cancellation))):
+    if not (thread_future := start_thread(undoable.run_call, cancellation)):
         if offline_call:
             return offline_call()
         raise WalletError.System("cannot start a thread for the call")
