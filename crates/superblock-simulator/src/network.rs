@@ -147,6 +147,12 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
             while let Some(&serial) = network.connections.keys().next() {
                 network.close_connection(serial);
             }
+            // A peer that has been drawn after its advisory claim needs no further request.
+            for (peer, record) in network.records.iter_mut().enumerate() {
+                let claim =
+                    record.claims.first().filter(|_| network.machine.is_drawn(Endpoint { peer, replica: 0 }));
+                record.asked_time = record.asked_time.or(claim.map(|claim| claim.request_time));
+            }
             let Network {
                 now: elapsed,
                 timeout_count,
@@ -265,7 +271,7 @@ impl Network<'_> {
     fn send_request(&mut self, endpoint: Endpoint, datagram: &[u8], departure_time: Option<Duration>) {
         let request = DatagramRequest::decode(datagram).expect("the client encodes valid datagrams");
         let (peer, relay_request) = (self.setup.get_machine(endpoint), find_relay_datagram(&request));
-        if matches!(request, DatagramRequest::Claim { .. }) {
+        if matches!(request, DatagramRequest::Claim { .. }) && self.machine.is_drawn(endpoint) {
             self.records[endpoint.peer].asked_time.get_or_insert(self.now);
         }
         let request_index = self.records[endpoint.peer].datagrams.len();
@@ -362,7 +368,7 @@ impl Network<'_> {
             self.record_complaint(id.endpoint, complaint);
         }
         // The reply to a round can have a claim too.
-        if is_claim_request(&request) || (is_round(&request) && self.machine.is_drawn(id.endpoint)) {
+        if (is_claim_request(&request) || is_round(&request)) && self.machine.is_drawn(id.endpoint) {
             self.records[id.endpoint.peer].asked_time.get_or_insert(self.now);
         }
         let connection =

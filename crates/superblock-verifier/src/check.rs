@@ -4,8 +4,9 @@ use superblock_chain::Work;
 use superblock_proof::{Proof, compute_limited_score};
 
 use crate::{
-    ClaimState, Evidence, FORK_SAMPLE_COUNT, FloorGap, PeerIndex, RequestId, StoredTipRelation, TipIndex,
-    UnbeatenTip, UndecidedReason, VerifiedChain, chain::compute_recent_difficulty,
+    AdvisoryGap, ClaimState, Endpoint, Evidence, FORK_SAMPLE_COUNT, FloorGap, PeerIndex, RequestId,
+    StoredTipRelation, TipIndex, UnbeatenTip, UndecidedReason, VerifiedChain,
+    chain::compute_recent_difficulty,
 };
 
 /// The first condition of [`Evidence::check_adoption`] that a tip does not meet.
@@ -36,6 +37,8 @@ pub enum Missing {
     Claims,
     /// Too few peers have answered.
     Quorum(UndecidedReason),
+    /// It has not beaten the tips of these undrawn machines, whose deadlines have not passed.
+    Advisory(Vec<(Endpoint, AdvisoryGap)>),
 }
 
 fn require_condition(is_met: bool, missing: Missing) -> Result<(), Missing> {
@@ -109,6 +112,8 @@ impl Evidence {
             Missing::Attestations,
         )?;
         self.check_quorum().map_err(Missing::Quorum)?;
+        let gaps = self.list_advisory_gaps(winner);
+        require_condition(gaps.is_empty(), Missing::Advisory(gaps))?;
 
         let inherited_audit =
             self.stored().and_then(|stored| stored.audit).filter(|_| !self.is_reorg(winner));

@@ -1,17 +1,24 @@
 //! All that a call has learned since its last restart, with the claims from before that. Only the [`Verifier`](crate::Verifier) adds to it.
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use superblock_chain::{Consensus, Hash, Header};
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
-use superblock_wire::{Claim, ClaimDetails, Complaint, PublicKey, SigningKey, message::list_named_ancestors};
+use superblock_wire::{
+    Claim, ClaimDetails, Complaint, PublicKey, SigningKey,
+    datagram::{Nonce, SignedClaim},
+    message::list_named_ancestors,
+};
 
 use crate::{
     Endpoint, HEADER_BUDGET, KnownTipRecord, Policy, RequestId, StoredChain, Tip, WrongReply,
-    monitors::Monitor, stalls::ClaimMachines, tip::NamedBlock,
+    advisory::AdvisoryMachine, monitors::Monitor, stalls::ClaimMachines, tip::NamedBlock,
 };
 
-/// Identifies a peer by its position in the draw.
+/// Identifies a peer by its position in the draw. The other listed nodes follow the peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PeerIndex(pub usize);
 
@@ -56,6 +63,8 @@ pub struct Peer {
     /// Its indexes in [`Evidence::claims`].
     pub(crate) claim_indexes: Vec<usize>,
     pub(crate) is_drawn: bool,
+    /// Whether its claims stand although it is not drawn. It has no window, and counts for no quorum.
+    pub(crate) is_promoted: bool,
     /// Whether the monitors' marks have left it out of the draw.
     pub is_excluded: bool,
     /// The machines that have answered directly while they were ready.
@@ -83,6 +92,30 @@ pub struct Peer {
 }
 
 impl Peer {
+    pub(crate) fn new(candidate: Candidate) -> Self {
+        Self {
+            candidate,
+            windows: vec![Window::Open; candidate.replica_count.max(1)],
+            is_asked: false,
+            has_claimed: false,
+            claim_indexes: Vec::new(),
+            is_drawn: false,
+            is_promoted: false,
+            is_excluded: false,
+            ready_replicas: BTreeSet::new(),
+            is_delisted: false,
+            is_unresolved: false,
+            addressless_replicas: BTreeSet::new(),
+            wrong_reply: None,
+            header_count: 0,
+            list_version: 0,
+            stated_signing_key: None,
+            failed_replicas: BTreeSet::new(),
+            known_tips_fresh_from: RequestId::default(),
+            has_heard_network: false,
+        }
+    }
+
     /// Returns whether any authenticated reply has arrived.
     pub fn has_answered(&self) -> bool {
         self.wrong_reply.is_some() || self.has_claimed
@@ -131,6 +164,31 @@ pub struct ClaimRecord {
     pub(crate) machines: ClaimMachines,
 }
 
+impl ClaimRecord {
+    pub(crate) fn new(
+        peer: PeerIndex,
+        tip: TipIndex,
+        ancestors: [NamedBlock; 5],
+        request: RequestId,
+    ) -> Self {
+        Self {
+            peer,
+            replica: None,
+            tip,
+            ancestors,
+            known_tips: Vec::new(),
+            lacks_known_tips: false,
+            request,
+            ready_request: None,
+            is_late: true,
+            is_inherited: false,
+            state: ClaimState::Standing,
+            complaint: None,
+            machines: ClaimMachines::default(),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Origin {
     Machine {
@@ -168,16 +226,18 @@ pub struct Evidence {
     pub(crate) consensus: Consensus,
     pub(crate) policy: Policy,
     pub(crate) stored: Option<StoredChain>,
-    /// The whole list. None from `draw_end` on has been drawn.
+    /// The `peer_count` peers of the list, and then its other nodes. None from `draw_end` on has been drawn.
     pub(crate) peers: Vec<Peer>,
+    peer_count: usize,
     pub(crate) draw_end: usize,
     pub(crate) monitors: Vec<Monitor>,
     pub(crate) has_applied_marks: bool,
     pub(crate) claims: Vec<ClaimRecord>,
+    pub(crate) advisory_machines: BTreeMap<Endpoint, AdvisoryMachine>,
     pub(crate) tips: Vec<Tip>,
     pub(crate) is_over_budget: bool,
-    /// The headers from machines that are not drawn.
-    entry_header_count: usize,
+    /// The headers from all machines.
+    header_count: usize,
     pub(crate) pool: HeaderPool,
     /// Ancestry proofs from Noise connections that wait for their tip's proof.
     pub(crate) ancestries: Vec<(PeerIndex, TipIndex, AncestryProof)>,
@@ -194,38 +254,23 @@ impl Evidence {
     ) -> Self {
         let pool = HeaderPool::new(stored.as_ref().map(|stored| stored.proof.clone()));
         let may_skip = policy.allows_overruling();
-        let create_peer = |candidate: &Candidate| Peer {
-            candidate: Candidate { is_remembered: candidate.is_remembered && may_skip, ..*candidate },
-            windows: vec![Window::Open; candidate.replica_count.max(1)],
-            is_asked: false,
-            has_claimed: false,
-            claim_indexes: Vec::new(),
-            is_drawn: false,
-            is_excluded: false,
-            ready_replicas: BTreeSet::new(),
-            is_delisted: false,
-            is_unresolved: false,
-            addressless_replicas: BTreeSet::new(),
-            wrong_reply: None,
-            header_count: 0,
-            list_version: 0,
-            stated_signing_key: None,
-            failed_replicas: BTreeSet::new(),
-            known_tips_fresh_from: RequestId::default(),
-            has_heard_network: false,
+        let create_peer = |candidate: &Candidate| {
+            Peer::new(Candidate { is_remembered: candidate.is_remembered && may_skip, ..*candidate })
         };
         Self {
             consensus,
             policy,
             stored,
             peers: candidates.iter().map(create_peer).collect(),
+            peer_count: candidates.len(),
             draw_end: 0,
             monitors: Vec::new(),
             has_applied_marks: false,
             claims: Vec::new(),
+            advisory_machines: BTreeMap::new(),
             tips: Vec::new(),
             is_over_budget: false,
-            entry_header_count: 0,
+            header_count: 0,
             pool,
             ancestries: Vec::new(),
             updates: Vec::new(),
@@ -235,6 +280,7 @@ impl Evidence {
     pub(crate) fn mark_drawn(&mut self, PeerIndex(index): PeerIndex) {
         self.peers[index].is_drawn = true;
         self.draw_end = self.draw_end.max(index + 1);
+        self.move_advisory_claims(PeerIndex(index));
     }
 
     pub(crate) fn insert_tip(&mut self, header: Header, hash: Hash) -> Result<TipIndex, ProofError> {
@@ -257,21 +303,7 @@ impl Evidence {
             self.charge_headers(Some(peer), 1);
             self.peers[peer.0].claim_indexes.push(self.claims.len());
             self.tips[tip.0].claim_indexes.push(self.claims.len());
-            self.claims.push(ClaimRecord {
-                peer,
-                replica: None,
-                tip,
-                ancestors,
-                known_tips: Vec::new(),
-                lacks_known_tips: false,
-                request,
-                ready_request: None,
-                is_late: true,
-                is_inherited: false,
-                state: ClaimState::Standing,
-                complaint: None,
-                machines: ClaimMachines::default(),
-            });
+            self.claims.push(ClaimRecord::new(peer, tip, ancestors, request));
             self.claims.len() - 1
         })
     }
@@ -307,6 +339,17 @@ impl Evidence {
         Ok(tip)
     }
 
+    /// Returns the content of `signed`, if `peer` has signed it for `nonce`.
+    pub(crate) fn verify_signature(
+        &self,
+        peer: PeerIndex,
+        nonce: &Nonce,
+        signed: &SignedClaim,
+    ) -> Option<(Claim, ClaimDetails)> {
+        let Candidate { key, signing_key, .. } = self.peers.get(peer.0)?.candidate;
+        signed.verify(&self.consensus.genesis().hash, &key, &signing_key?, nonce)
+    }
+
     /// Records that `peer` gave a reply that no honest node gives.
     pub(crate) fn refute_peer(&mut self, peer: PeerIndex, wrong_reply: WrongReply) {
         self.peers[peer.0].wrong_reply.get_or_insert(wrong_reply);
@@ -315,8 +358,10 @@ impl Evidence {
     /// Returns false, and ends the sync, if the headers exceed the budget.
     pub(crate) fn charge_headers(&mut self, peer: Option<PeerIndex>, header_count: usize) -> bool {
         self.is_over_budget |= self.count_headers() + header_count > HEADER_BUDGET;
-        *peer.map_or(&mut self.entry_header_count, |peer| &mut self.peers[peer.0].header_count) +=
-            if self.is_over_budget { 0 } else { header_count };
+        if !self.is_over_budget {
+            self.header_count += header_count;
+            peer.inspect(|peer| self.peers[peer.0].header_count += header_count);
+        }
         !self.is_over_budget
     }
 
@@ -348,9 +393,12 @@ impl Evidence {
         self.claims.iter().position(|claim| claim.peer == peer && claim.tip == tip)
     }
 
-    /// Returns the peer of `endpoint`, if that is drawn. Any other machine is only an entry.
+    /// Returns the peer of `endpoint`, if that is drawn or promoted. The claims of any other machine are advisory.
     pub fn find_drawn_peer(&self, endpoint: Endpoint) -> Option<PeerIndex> {
-        self.peers.get(endpoint.peer).is_some_and(|peer| peer.is_drawn).then_some(PeerIndex(endpoint.peer))
+        self.peers
+            .get(endpoint.peer)
+            .is_some_and(|peer| peer.is_drawn || peer.is_promoted)
+            .then_some(PeerIndex(endpoint.peer))
     }
 
     /// Returns the network's rules.
@@ -378,9 +426,20 @@ impl Evidence {
         &self.claims
     }
 
-    /// Returns the whole list, in the order of the draw.
+    /// Returns the peers of the list, in the order of the draw.
     pub fn peers(&self) -> &[Peer] {
+        &self.peers[..self.peer_count]
+    }
+
+    /// Returns the peers, and then the other nodes of the list. Any of them can be a claimant.
+    pub fn nodes(&self) -> &[Peer] {
         &self.peers
+    }
+
+    /// Returns the drawn peers and the promoted nodes.
+    pub fn list_participants(&self) -> impl Iterator<Item = (PeerIndex, &Peer)> {
+        let nodes = self.peers.iter().enumerate().map(|(index, peer)| (PeerIndex(index), peer));
+        nodes.filter(|(_, peer)| peer.is_drawn || peer.is_promoted)
     }
 
     /// Returns the peers that have been drawn, the skipped ones included.
@@ -396,7 +455,7 @@ impl Evidence {
 
     /// Returns the number of headers from all peers, duplicates included.
     pub fn count_headers(&self) -> usize {
-        self.list_drawn_peers().map(|(_, peer)| peer.header_count).sum::<usize>() + self.entry_header_count
+        self.header_count
     }
 
     /// Returns whether a reply has exceeded the header budget, which ends the sync.

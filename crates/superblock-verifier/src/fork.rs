@@ -123,11 +123,14 @@ impl Evidence {
     /// Returns whether `winner` is an ancestor of `heavier`, at most k deep, by that tip's headers or by the
     /// statement of each of its claimants.
     pub fn is_recent_ancestor(&self, winner: TipIndex, heavier: TipIndex) -> bool {
-        let (named, tip) = (self.get_tip(winner).to_named_block(), self.get_tip(heavier));
-        tip.has_recent_block(&self.consensus, &self.get_tip(winner).block)
-            || self.list_claims(heavier).all(|claim| {
-                named.0 >= self.consensus.get_stable_height(tip.block.height)
-                    && claim.ancestors.contains(&named)
-            })
+        self.get_tip(heavier).has_recent_block(&self.consensus, &self.get_tip(winner).block)
+            || self.list_claims(heavier).all(|claim| self.names_recent_ancestor(claim, winner))
+    }
+
+    /// Returns whether `claim` names `ancestor` among its last k blocks.
+    pub(crate) fn names_recent_ancestor(&self, claim: &ClaimRecord, ancestor: TipIndex) -> bool {
+        let named = self.get_tip(ancestor).to_named_block();
+        named.0 >= self.consensus.get_stable_height(self.get_tip(claim.tip).block.height)
+            && claim.ancestors.contains(&named)
     }
 }

@@ -17,8 +17,10 @@
 //! | `fork`, `audit` | the comparison of a tip with a lighter one |
 //! | `known_tips` | the comparison with the tips that unready peers know of |
 //! | `monitors` | the floor, and the marks that exclude peers from the draw |
+//! | `advisory` | the comparison with the tips of machines that are not drawn |
 //! | `chain` | the stable tip, confirmations and the stored floor |
 
+mod advisory;
 mod audit;
 mod chain;
 mod check;
@@ -37,6 +39,7 @@ mod tip;
 mod verifier;
 mod window;
 
+pub use advisory::{AdvisoryGap, StatedTip};
 pub use audit::{AuditGap, FORK_SAMPLE_COUNT, Requirement};
 pub use chain::{
     RememberedAudit, StoredChain, StoredTipRelation, VerifiedChain, compute_mean_difficulty, find_stable_tip,
@@ -50,7 +53,7 @@ pub use peers::Support;
 pub use policy::{HEADER_BUDGET, MAXIMUM_ASKED_PEERS, OPTIONAL_HEADER_LIMIT, Policy, WIDE_SAMPLE_SIZE};
 pub use reason::{UndecidedReason, WrongReply};
 pub use request::{ClaimKind, ProofRange, Round};
-pub use standing_claims::StandingClaim;
+pub use standing_claims::{HeardMachine, StandingClaim};
 pub use tip::Tip;
 pub use verifier::Verifier;
 pub use window::{

@@ -4,15 +4,15 @@
 
 use std::cmp::Reverse;
 
-use superblock_chain::Work;
+use superblock_chain::{Header, Work};
 use superblock_proof::Proof;
 use superblock_wire::{
-    Attestation, Challenge, Marks,
+    Attestation, Challenge, Claim, Marks,
     message::{ShortHash, list_named_ancestors, shorten_hash},
     relay::shorten_key,
 };
 
-use crate::{Candidate, Evidence, KnownTipGap, Peer, PeerIndex, TipIndex, tip::NamedBlock};
+use crate::{Candidate, Evidence, KnownTipGap, Peer, PeerIndex, Requirement, Tip, TipIndex, tip::NamedBlock};
 
 /// Marks leave at least this many peers.
 const MINIMUM_ELIGIBLE_COUNT: usize = 8;
@@ -99,11 +99,21 @@ impl Evidence {
         versions.get(self.count_majority() - 1).map_or(0, |version| version.0)
     }
 
+    fn find_attested_claim(&self) -> Option<&Claim> {
+        let mut claims = Vec::from_iter(self.list_attestations().map(|own| &own.claim));
+        claims.sort_by_key(|claim| Reverse(claim.tip.header.work));
+        claims.get(self.count_majority() - 1).copied()
+    }
+
     /// Returns the heaviest attested tip whose work a majority of the monitors has reached, with that work.
     pub fn find_attested_tip(&self) -> Option<(ShortHash, Work)> {
-        let mut tips = Vec::from_iter(self.list_attestations().map(|own| &own.claim.tip));
-        tips.sort_by_key(|tip| Reverse(tip.header.work));
-        tips.get(self.count_majority() - 1).map(|tip| (shorten_hash(&tip.compute_hash()), tip.header.work))
+        self.find_attested_claim()
+            .map(|Claim { tip, .. }| (shorten_hash(&tip.compute_hash()), tip.header.work))
+    }
+
+    /// Returns the header of that tip.
+    pub fn find_attested_header(&self) -> Option<&Header> {
+        self.find_attested_claim().map(|claim| &claim.tip.header)
     }
 
     /// Returns the number of monitors that mark `peer` as faulty, and the number that mark it at all.
@@ -122,6 +132,18 @@ impl Evidence {
     /// Returns whether a majority of the monitors marks `peer`.
     pub fn is_marked(&self, peer: PeerIndex) -> bool {
         self.count_marks(&self.peers[peer.0]).1 >= self.count_majority()
+    }
+
+    /// Returns whether the marks have excluded `peer`, and no majority calls it faulty. It may be on the other side of a partition.
+    pub fn is_down(&self, peer: PeerIndex) -> bool {
+        let peer = &self.peers[peer.0];
+        peer.is_excluded && self.count_marks(peer).0 < self.count_majority()
+    }
+
+    /// Returns whether the sync is attested, and no attested tip has less than `work`.
+    pub(crate) fn is_below_floor(&self, work: Work) -> bool {
+        self.is_attested()
+            && self.monitors.iter().flat_map(|monitor| &monitor.tips).all(|tip| tip.work >= work)
     }
 
     /// Returns the index among the *down* marks at or before which a majority of the monitors names `peer`. A *faulty* mark has index 0.
@@ -143,7 +165,7 @@ impl Evidence {
             (self.count_majority().saturating_sub(missing_count)..self.count_majority()).contains(&count)
         };
         is_open(self.list_attestations().count())
-            || self.peers.iter().any(|peer| is_open(self.count_marks(peer).1))
+            || self.peers().iter().any(|peer| is_open(self.count_marks(peer).1))
     }
 
     /// Excludes the marked peers that have not been drawn, faulty ones first and then in the monitors' order, and raises the number to draw.
@@ -152,8 +174,8 @@ impl Evidence {
         if std::mem::replace(&mut self.has_applied_marks, true) {
             return;
         }
-        let listed_count = self.peers.iter().filter(|peer| !peer.is_delisted).count();
-        let undrawn = (0..self.peers.len()).filter(|index| !self.peers[*index].is_drawn).map(PeerIndex);
+        let listed_count = self.peers().iter().filter(|peer| !peer.is_delisted).count();
+        let undrawn = (0..self.peers().len()).filter(|index| !self.peers[*index].is_drawn).map(PeerIndex);
         let mut marked = Vec::from_iter(undrawn.filter(|peer| self.is_marked(*peer)));
         marked.sort_by_cached_key(|peer| {
             let peer = &self.peers[peer.0];
@@ -173,6 +195,25 @@ impl Evidence {
         self.monitors.iter().filter(names_block).count() >= self.count_majority()
     }
 
+    /// An attestation names no block deeper than k. But a claimed tip that has one of its `blocks` among its last k is as real as
+    /// the attested chain, so `winner` can show `work` after its fork with that tip. Returns those requirements.
+    fn list_rival_requirements(
+        &self,
+        winner: TipIndex,
+        work: Work,
+        blocks: &[NamedBlock],
+    ) -> impl Iterator<Item = Requirement> {
+        let has_block = |tip: &Tip| {
+            blocks
+                .iter()
+                .any(|named| *named == tip.to_named_block() || tip.check_ancestor(*named) == Some(true))
+        };
+        let rivals = (0..self.tips.len()).map(TipIndex).filter(move |rival| {
+            *rival != winner && work <= self.get_tip(winner).block.work && has_block(self.get_tip(*rival))
+        });
+        rivals.map(move |rival| Requirement { work, ..self.build_requirement(winner, rival) })
+    }
+
     /// Returns the cheapest gaps that `winner`, whose proof is `proof`, must close to beat a majority of the listed monitors. A
     /// monitor is beaten like a known tip, in any of its ready attestations. Unless the sync is attested, the result is incomplete.
     pub fn list_floor_gaps(&self, winner: TipIndex, proof: &Proof) -> Vec<FloorGap> {
@@ -185,7 +226,14 @@ impl Evidence {
         };
         let find_gap = |&AttestedTip { work, blocks }: &AttestedTip| {
             let starts = [blocks[0], blocks[blocks.len() - 1]];
-            Some(FloorGap { work, gap: self.find_gap(winner, proof, work, &blocks, &starts)? })
+            let mut gaps =
+                vec![Some(FloorGap { work, gap: self.find_gap(winner, proof, work, &blocks, &starts)? })];
+            let requirements = self.list_rival_requirements(winner, work, &blocks);
+            gaps.extend(requirements.map(|requirement| {
+                (!self.meets_requirement(winner, &requirement))
+                    .then_some(FloorGap { work, gap: KnownTipGap::Audit(requirement) })
+            }));
+            gaps.into_iter().min_by_key(estimate_cost)?
         };
         let gaps = self
             .monitors

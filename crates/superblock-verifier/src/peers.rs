@@ -55,7 +55,7 @@ impl Evidence {
 
     /// Returns the number of peers that no mark has excluded.
     pub fn count_eligible_peers(&self) -> usize {
-        self.peers.iter().filter(|peer| !peer.is_excluded).count()
+        self.peers().iter().filter(|peer| !peer.is_excluded).count()
     }
 
     /// Returns the number of peers that can still be drawn.

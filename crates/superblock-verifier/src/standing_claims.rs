@@ -4,7 +4,8 @@ use superblock_chain::{Consensus, Hash, Header};
 use superblock_wire::{Claim, ClaimDetails, Complaint, KnownTip, PublicKey};
 
 use crate::{
-    Evidence, KnownTipRecord, PeerIndex, RequestId, Tip, evidence::list_claim_ancestors, tip::NamedBlock,
+    Endpoint, Evidence, KnownTipRecord, PeerIndex, RequestId, StatedTip, Tip, evidence::list_claim_ancestors,
+    tip::NamedBlock,
 };
 
 /// An authentic claim that an earlier sync has not refuted.
@@ -17,6 +18,19 @@ pub struct StandingClaim {
     known_tips: Vec<KnownTipRecord>,
     lacks_known_tips: bool,
     complaint: Option<Box<Complaint>>,
+    /// Whether its claimant has been promoted, and not drawn.
+    is_promoted: bool,
+}
+
+/// An undrawn machine that has stated a tip earlier in the call.
+#[derive(Clone, Copy, Debug)]
+pub struct HeardMachine {
+    /// The key of its node.
+    pub key: PublicKey,
+    /// Its index among that node's machines.
+    pub replica: usize,
+    /// The heaviest tip that it has stated.
+    pub tip: StatedTip,
 }
 
 impl StandingClaim {
@@ -36,6 +50,7 @@ impl StandingClaim {
             known_tips: Vec::new(),
             lacks_known_tips: false,
             complaint: None,
+            is_promoted: false,
         })
     }
 
@@ -72,18 +87,30 @@ impl Evidence {
                 known_tips: self.list_known_tips(claim).copied().collect(),
                 lacks_known_tips: claim.lacks_known_tips && self.awaits_network_tip(claim.peer),
                 complaint: claim.complaint.clone(),
+                is_promoted: !self.peers[claim.peer.0].is_drawn,
             }
         });
         claims.collect()
     }
 
+    /// Returns the undrawn machines whose tips are still advisory.
+    pub fn list_heard_machines(&self) -> Vec<HeardMachine> {
+        let describe_machine = |(Endpoint { peer, replica }, tip)| HeardMachine {
+            key: self.peers[peer].candidate.key,
+            replica,
+            tip,
+        };
+        self.list_stated_tips().map(describe_machine).collect()
+    }
+
     pub(crate) fn inherit_claim(&mut self, claim: &StandingClaim) {
-        let peer = self
-            .peers
-            .iter()
-            .position(|peer| peer.candidate.key == claim.key)
-            .expect("the claimant is a candidate");
-        (0..=peer).for_each(|index| self.mark_drawn(PeerIndex(index)));
+        let Some(peer) = self.peers.iter().position(|peer| peer.candidate.key == claim.key) else {
+            return assert!(claim.is_promoted, "the drawn claimant {:?} is no candidate", claim.key);
+        };
+        match claim.is_promoted {
+            true => self.peers[peer].is_promoted = true,
+            false => (0..=peer).for_each(|index| self.mark_drawn(PeerIndex(index))),
+        }
         let tip =
             self.insert_tip(claim.header, claim.hash).expect("an earlier sync has validated the header");
         let index = self.insert_claim(PeerIndex(peer), tip, claim.ancestors, RequestId::default());

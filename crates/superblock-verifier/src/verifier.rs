@@ -1,5 +1,7 @@
 //! Connects the requests with the evidence: a reply adds facts, and a timeout closes a window or stalls a claim.
 
+mod advisory;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
@@ -40,8 +42,8 @@ struct RequestNonce {
 #[derive(Debug)]
 struct RequestState {
     endpoint: Endpoint,
-    /// `None` if that was not drawn when the request was opened. Its replies then carry no claim of its own, and neither
-    /// they nor their absence count against any peer.
+    /// `None` if that was not drawn when the request was opened. Its own claims are then advisory, and neither its replies
+    /// nor their absence count against any peer.
     peer: Option<PeerIndex>,
     nonce: RequestNonce,
     /// Whether it is the first request for the machine's claim.
@@ -129,6 +131,12 @@ impl Verifier {
         self
     }
 
+    /// Adds the other `nodes` of the list to a new sync, in the order of their [`Endpoint`] indexes. They are never drawn.
+    pub fn with_other_nodes(mut self, nodes: impl IntoIterator<Item = Candidate>) -> Self {
+        self.evidence.peers.extend(nodes.into_iter().map(Peer::new));
+        self
+    }
+
     /// Returns a new request for the attestations of all monitors. Any node can relay it.
     pub fn create_attestation_request(&mut self) -> RelayRequest {
         let nonce = self.generator.random();
@@ -186,7 +194,7 @@ impl Verifier {
 
     /// Draws the next candidate, if any is left. It must be heard, unless it is remembered and never asked.
     pub fn draw_peer(&mut self) -> Option<PeerIndex> {
-        let index = self.evidence.peers.iter().position(|peer| !peer.is_drawn && !peer.is_excluded);
+        let index = self.evidence.peers().iter().position(|peer| !peer.is_drawn && !peer.is_excluded);
         let index = index.filter(|_| self.evidence.count_undrawn_peers() > 0)?;
         self.evidence.mark_drawn(PeerIndex(index));
         Some(PeerIndex(index))
@@ -197,7 +205,7 @@ impl Verifier {
     ///
     /// # Panics
     ///
-    /// Panics unless the claimant is a candidate.
+    /// Panics if a drawn claimant is no candidate.
     pub fn inherit_claim(&mut self, claim: &StandingClaim) {
         self.evidence.inherit_claim(claim);
     }
@@ -294,9 +302,6 @@ impl Verifier {
     /// Opens a request for the claim of `endpoint`, a machine of a drawn peer.
     pub fn open_claim_request(&mut self, endpoint: Endpoint, kind: ClaimKind) -> RequestId {
         assert!(self.evidence.find_drawn_peer(endpoint).is_some(), "{endpoint:?} has not been drawn");
-        let questions = list_claim_questions(
-            self.evidence.get_stored_height().filter(|_| kind == ClaimKind::FirstWithUpdate),
-        );
         let ends_window = kind != ClaimKind::Refresh;
         let lacks_datagrams = ends_window
             && self.defers_datagrams
@@ -306,15 +311,30 @@ impl Verifier {
         if lacks_datagrams {
             limit = TimeLimit { window: limit.window / 2, attempt_duration: limit.attempt_duration / 2 };
         }
-        let id = self.open_request(endpoint, None, questions, limit);
+        let id = self.open_any_claim_request(endpoint, kind, limit);
         if ends_window && !lacks_datagrams {
             self.timeouts.set_overload_deadline(id, self.overload_deadline);
             self.timeouts.require_controls(id, true);
         }
-        let has_monitors = self.evidence.has_monitors();
         let state = self.get_request_mut(id);
         (state.ends_window, state.lacks_datagrams) = (ends_window, lacks_datagrams);
-        if has_monitors {
+        id
+    }
+
+    /// Returns whether the claims of `endpoint` over Noise must be signed. Only an entry can be listed beside monitors without
+    /// a signing key.
+    fn needs_signature(&self, endpoint: Endpoint) -> bool {
+        let lacks_key = |node: &Peer| node.candidate.signing_key.is_none();
+        self.evidence.has_monitors()
+            && (endpoint.peer < self.evidence.peers().len()
+                || !self.evidence.peers.get(endpoint.peer).is_some_and(lacks_key))
+    }
+
+    fn open_any_claim_request(&mut self, endpoint: Endpoint, kind: ClaimKind, limit: TimeLimit) -> RequestId {
+        let stored_height = self.evidence.get_stored_height().filter(|_| kind == ClaimKind::FirstWithUpdate);
+        let id = self.open_request(endpoint, None, list_claim_questions(stored_height), limit);
+        if self.needs_signature(endpoint) {
+            let state = self.get_request_mut(id);
             let request = Request::SignedClaim { nonce: state.nonce.value };
             state.questions = vec![Question { request, responses: vec![Expected::SignedClaim] }];
         }
@@ -419,8 +439,8 @@ impl Verifier {
         for Question { request, responses } in questions {
             pending.extend(responses.iter().map(|expected| (request.clone(), expected.clone())));
         }
-        let RequestState { tip, questions, nonce, .. } = &self.requests[&id];
-        let nonce = self.evidence.has_monitors().then_some(nonce.value);
+        let RequestState { endpoint, tip, questions, nonce, .. } = &self.requests[&id];
+        let nonce = self.needs_signature(*endpoint).then_some(nonce.value);
         encode_questions(tip.map(|tip| self.evidence.get_tip(tip)), nonce, questions).0
     }
 
@@ -438,11 +458,12 @@ impl Verifier {
         questions.retain(|question| !is_answered(&question.request));
         if questions.is_empty() {
             self.timeouts.record_answer(id);
+            self.end_advisory_request(id, true);
         }
     }
 
-    /// Adds the next response of that attempt, which Noise has authenticated. A wrong one refutes its peer, and only ends
-    /// the attempt at an entry.
+    /// Adds the next response of that attempt, which Noise has authenticated. A wrong one refutes its peer. At an undrawn
+    /// machine it ends the attempt, and the examination of that machine's tip if it is a part of that.
     pub fn add_message(&mut self, id: RequestId, message: &[u8]) {
         if let Err(wrong_reply) = self.add_response(id, message) {
             match self.requests[&id].peer {
@@ -450,7 +471,10 @@ impl Verifier {
                     self.evidence.refute_peer(peer, wrong_reply);
                     self.timeouts.cancel_request(id);
                 }
-                None => self.get_request_mut(id).pending.clear(),
+                None => {
+                    self.get_request_mut(id).pending.clear();
+                    self.dismiss_advisory_request(id);
+                }
             }
         }
         self.record_first_answer();
@@ -474,6 +498,7 @@ impl Verifier {
     }
 
     fn add_response(&mut self, id: RequestId, message: &[u8]) -> Result<(), WrongReply> {
+        let needs_signature = self.needs_signature(self.requests[&id].endpoint);
         let (state, evidence) =
             (self.requests.get_mut(&id).expect("this verifier has opened the request"), &mut self.evidence);
         let Some((request, expected)) = state.pending.pop_front() else { return Ok(()) };
@@ -501,13 +526,27 @@ impl Verifier {
                 }
                 state.claimed_tip = Some(tip);
             }
+            (
+                Expected::Claim | Expected::SignedClaim,
+                response @ (Response::Claim(_) | Response::SignedClaim { .. }),
+                None,
+            ) => {
+                self.add_advisory_response(id, &response)?;
+                self.record_answer(id, |_| true);
+                return Ok(());
+            }
+            (_, response @ (Response::SignedClaim { .. } | Response::UnknownTip { .. }), None)
+                if state.tip.is_some() =>
+            {
+                state.pending.clear();
+                return self.add_advisory_response(id, &response);
+            }
             (Expected::RelayedClaims, Response::RelayedClaims(relayed), _) => {
                 self.add_relayed_claims(id, &relayed);
                 return Ok(());
             }
             (_, Response::SignedClaim { signed, known_tips }, Some(peer))
-                if evidence.has_monitors()
-                    && (state.tip.is_some() || matches!(expected, Expected::SignedClaim)) =>
+                if needs_signature && (state.tip.is_some() || matches!(expected, Expected::SignedClaim)) =>
             {
                 let tip = self.verify_claim(peer, id, None, &signed.with_known_tips(known_tips));
                 let tip =
@@ -519,7 +558,7 @@ impl Verifier {
                 return Ok(());
             }
             (_, Response::UnknownTip { claim, details }, Some(peer))
-                if state.tip.is_some() && !evidence.has_monitors() =>
+                if state.tip.is_some() && !needs_signature =>
             {
                 let new_tip = evidence.add_claim(peer, origin, id, &claim, Some(&details))?;
                 self.record_unknown_tip(id, new_tip);
@@ -554,7 +593,10 @@ impl Verifier {
     pub fn add_signed_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
         let state = &self.requests[&id];
         let is_claim_request = state.tip.is_none();
-        let is_valid = state.peer.and_then(|peer| self.verify_claim(peer, id, None, signed)).is_some();
+        let is_valid = match state.peer {
+            Some(peer) => self.verify_claim(peer, id, None, signed).is_some(),
+            None => self.add_signed_advisory_claim(state.endpoint, id, &state.nonce.clone(), signed),
+        };
         self.record_answer(id, |_| is_valid && is_claim_request);
         is_valid
     }
@@ -597,18 +639,19 @@ impl Verifier {
         signed: &SignedClaim,
     ) -> Option<TipIndex> {
         let (evidence, nonce) = (&mut self.evidence, relay.map_or(*value, |(_, root)| root));
-        let Candidate { key, signing_key, .. } = evidence.peers[peer.0].candidate;
-        let (claim, details) =
-            signed.verify(&evidence.consensus.genesis().hash, &key, &signing_key?, &nonce)?;
+        let (claim, details) = evidence.verify_signature(peer, &nonce, signed)?;
+        let key = evidence.peers[peer.0].candidate.key;
         let tip = evidence.add_claim(peer, origin, id, &claim, Some(&details)).ok()?;
         match claim.is_ready {
             true => evidence.expire_known_tips(peer, origin, id, signed.known_tips()),
             false => evidence.add_known_tips(peer, tip, origin, signed.known_tips(), self.timeouts.next_id()),
         }
         let index = evidence.find_claim(peer, tip).expect("the claim has been added");
+        let is_peer = peer.0 < evidence.peers().len();
         let complaint = &mut evidence.claims[index].complaint;
         // Only a direct, unready claim has known tips. They can outlast a ready claim, which a monitor would discard.
         if let Some(seed) = seed
+            && is_peer
             && (complaint.is_none() || (!claim.is_ready && relay.is_none()))
         {
             let relayed = relay.map(|(relayed, _)| relayed);
@@ -624,11 +667,23 @@ impl Verifier {
         Some(self.query_nonces.push_mut(nonce).value)
     }
 
-    /// Adds the claim in `response`, with which `peer` has answered a query over Noise, and draws that peer. With monitors, it must be signed.
+    /// Adds the claim in `response`, with which `endpoint` has answered a query over Noise. With monitors, it must be signed. A peer
+    /// is drawn for that, and the claim of any other node is advisory.
     ///
     /// It ends no window, and counts as no fresh support. If it is the peer's first and unready, the peer's machines must be
     /// asked for their known tips.
-    pub fn add_query_response(&mut self, peer: PeerIndex, response: &Response) {
+    pub fn add_query_response(&mut self, endpoint: Endpoint, response: &Response) {
+        if endpoint.peer >= self.evidence.peers().len() {
+            self.add_advisory_claim(
+                endpoint,
+                RequestId::default(),
+                &self.query_nonces.clone(),
+                None,
+                response,
+            );
+            return;
+        }
+        let peer = PeerIndex(endpoint.peer);
         let (id, origin, had_answered) =
             (RequestId::default(), Origin::AnyMachine, self.evidence.peers[peer.0].has_answered());
         let tip = match (response, self.evidence.has_monitors()) {
@@ -706,7 +761,8 @@ impl Verifier {
 
     /// Returns the earliest link time at which [`Self::expire_requests`] has work, if nothing else happens.
     pub fn find_next_expiry(&self) -> Option<Duration> {
-        self.expired_requests.iter().map(|(time, _)| *time).chain(self.timeouts.find_next_expiry()).min()
+        let times = self.expired_requests.iter().map(|(time, _)| *time);
+        times.chain(self.timeouts.find_next_expiry()).chain(self.find_next_dismissal()).min()
     }
 
     /// Closes the windows, and stalls the claims, whose time is up.
@@ -714,6 +770,7 @@ impl Verifier {
         self.record_first_answer();
         let now = self.timeouts.clock().now();
         self.mark_unreachable_machines();
+        self.dismiss_late_machines();
         self.expired_requests
             .extend(self.timeouts.expire_requests().into_iter().map(|id| (now + READ_DELAY, id)));
         let read_time = self.timeouts.get_read_time();

@@ -175,10 +175,9 @@ impl<'a> QueryMachine<'a> {
         let Some(sync) = &mut self.sync else { return };
         if let Input::Message(ConnectionId { endpoint, .. }, message) = input
             && message.len() <= MAXIMUM_SIGNED_CLAIM_BYTES
-            && endpoint.peer < sync.evidence().peers().len()
             && let Ok(response) = decode::<Response>(message)
         {
-            sync.add_query_response(endpoint.peer, &response);
+            sync.add_query_response(*endpoint, &response);
         }
         sync.add_late_input(input);
     }

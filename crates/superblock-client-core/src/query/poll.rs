@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use superblock_chain::{Consensus, Work};
-use superblock_verifier::StandingClaim;
+use superblock_verifier::{StandingClaim, StatedTip};
 use superblock_wire::{Complaint, NonceSeed, PeerAddress};
 
 use super::{
@@ -19,9 +19,10 @@ pub struct Announcement {
     pub peer: PeerAddress,
     /// Nothing proves it.
     pub work: Work,
+    pub(crate) tip: StatedTip,
     /// Whether the peer says that it is loaded.
     pub is_busy: bool,
-    /// An entry is not drawn, and its claim does not stand.
+    /// An entry is not drawn, so its tip is advisory.
     pub(crate) is_from_entry: bool,
     /// `None` unless it is authentic and has a valid header.
     pub(crate) claim: Option<StandingClaim>,
@@ -58,6 +59,7 @@ impl Poll {
         Some(Announcement {
             peer: peer.clone(),
             work: claim.tip.header.work,
+            tip: StatedTip::from_claim(&claim),
             is_busy,
             is_from_entry: false,
             claim: authentic.and_then(|(claim, details)| {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use superblock_chain::Work;
-use superblock_verifier::{Endpoint, RequestId, Timeouts};
+use superblock_verifier::{Endpoint, RequestId, StatedTip, Timeouts};
 use superblock_wire::{
     EntryStatus, MARKED_DETAILS_REQUEST, PublicKey, Request, StreamHello, Ticket,
     datagram::{Cookie, LoadReport, MAXIMUM_WAIT, WitnessId, get_witness_id},
@@ -76,6 +76,8 @@ pub(crate) struct Machine {
     pub(crate) queued_at: Option<Duration>,
     /// Set once it has answered a hello or given a ticket. The tip is removed by a wait.
     pub(crate) greeting: Option<Greeting>,
+    /// The tip of its last hello reply, whether or not that had a wait.
+    pub(crate) stated_tip: Option<StatedTip>,
     /// Whether its last hello reply or claim said so, or it has given a ticket.
     pub(crate) is_busy: bool,
     pub(crate) has_datagram_answer: bool,
@@ -194,6 +196,8 @@ impl RequestTable {
         let is_admitted = machine.greeting.is_some() && machine.cookie.is_some_and(|own| own.due_time <= now);
         let (tip, is_catching_up) = (status.is_ready.then_some((status.tip, status.work)), !status.is_ready);
         machine.greeting = Some(Greeting { list_version: status.list_version, tip, is_catching_up });
+        machine.stated_tip =
+            Some(StatedTip { hash: status.tip, work: status.work, is_ready: status.is_ready });
         (machine.is_busy, machine.accepts_bundles) = (status.is_busy, true);
         self.status_count += 1;
         if !is_admitted && status.ticket.wait_ms > 0 {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::Rng;
-use superblock_verifier::{Endpoint, RequestId, SendStamp, Timeouts};
+use superblock_verifier::{Endpoint, RequestId, SendStamp, StatedTip, Timeouts};
 use superblock_wire::{
     datagram::{
         ByteRange, Chunk, Cookie, DatagramReply, DatagramRequest, LARGE_CHUNK_LENGTH, RequestFlags, Tag,
@@ -224,7 +224,9 @@ impl RequestTable {
             (DatagramReply::Claim { signed, cookie, .. }, Subject::Hello(..)) => {
                 let (claim, details) = signed.get_unverified_claim();
                 self.record_claim_cookie(endpoint, cookie, has_mark, now);
-                self.machines.entry(endpoint).or_default().greeting = Some(Greeting {
+                let machine = self.machines.entry(endpoint).or_default();
+                machine.stated_tip = Some(StatedTip::from_claim(&claim));
+                machine.greeting = Some(Greeting {
                     list_version: details.list_version,
                     tip: claim
                         .is_ready

@@ -28,7 +28,7 @@ pub use superblock_verifier::{
     RememberedAudit, SUSPENSION_THRESHOLD, StoredChain, StoredTipRelation, UndecidedReason, VerifiedChain,
     compute_mean_difficulty, find_stable_tip,
 };
-use superblock_verifier::{Evidence, PeerIndex, StandingClaim, Verifier};
+use superblock_verifier::{Evidence, HeardMachine, PeerIndex, StandingClaim, Verifier};
 use superblock_wire::{Response, datagram::Nonce};
 
 use self::{
@@ -138,7 +138,8 @@ impl SyncMachine {
         let mut generator = StdRng::from_seed(seed);
         let mut verifier =
             Verifier::new(consensus, options.to_policy(), &candidates.peers, stored, generator.random())
-                .with_monitors(&candidates.monitors);
+                .with_monitors(&candidates.monitors)
+                .with_other_nodes(candidates.list_nodes().skip(candidates.peers.len()).copied());
         verifier.set_overload_deadline(OVERLOAD_DEADLINE.min(options.deadline / 2));
         if options.defers_datagrams {
             verifier.defer_datagrams();
@@ -178,6 +179,11 @@ impl SyncMachine {
         }
     }
 
+    /// Adds an undrawn `machine` that has answered earlier in the call.
+    pub fn inherit_heard_machine(&mut self, machine: HeardMachine) {
+        self.state.verifier.inherit_heard_machine(machine);
+    }
+
     /// Records that the current list lacks the candidate at `peer`.
     pub fn mark_delisted(&mut self, peer: usize) {
         self.state.verifier.mark_delisted(PeerIndex(peer));
@@ -205,9 +211,9 @@ impl SyncMachine {
         self.state.verifier.create_query_nonce()
     }
 
-    /// Adds the claim with which the candidate at `peer` has answered a query.
-    pub fn add_query_response(&mut self, peer: usize, response: &Response) {
-        self.state.verifier.add_query_response(PeerIndex(peer), response);
+    /// Adds the claim with which `endpoint` has answered a query.
+    pub fn add_query_response(&mut self, endpoint: Endpoint, response: &Response) {
+        self.state.verifier.add_query_response(endpoint, response);
     }
 
     /// Returns whether all the evidence so far permits the adoption of the tip with `hash`.
@@ -266,7 +272,7 @@ impl SyncMachine {
 
     /// Returns whether the sync has drawn the peer of `endpoint`.
     pub fn is_drawn(&self, endpoint: Endpoint) -> bool {
-        self.state.evidence().find_drawn_peer(endpoint).is_some()
+        self.state.evidence().list_drawn_peers().any(|(peer, _)| peer.0 == endpoint.peer)
     }
 
     /// Makes the sync refuse at the driver's time `deadline`, if that is earlier than its option.

@@ -25,7 +25,7 @@ pub(super) fn select_first_points(tip: &Tip, round: &Round, is_suspect: bool) ->
 pub(super) fn find_challenge(evidence: &Evidence, index: TipIndex) -> Option<Round> {
     let tip = evidence.get_tip(index);
     let claims = evidence.claims().iter().filter(|claim| claim.tip == index);
-    claims.filter_map(|claim| evidence.peers()[claim.peer.0].wrong_reply.as_ref()).find_map(|wrong_reply| {
+    claims.filter_map(|claim| evidence.nodes()[claim.peer.0].wrong_reply.as_ref()).find_map(|wrong_reply| {
         let (point, height) = match *wrong_reply {
             WrongReply::Audit(ProofError::UncoveredWork { point }) => (point, None),
             WrongReply::Audit(ProofError::Invalid(ValidationError::Puzzle { height, .. }))

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use superblock_chain::Work;
 use superblock_verifier::{
-    Endpoint, Evidence, FORK_SAMPLE_COUNT, PeerIndex, RequestId, Round, Tip, TipIndex, UndecidedReason,
-    VerifiedChain,
+    AdvisoryGap, Endpoint, Evidence, FORK_SAMPLE_COUNT, PeerIndex, RequestId, Round, Tip, TipIndex,
+    UndecidedReason, VerifiedChain,
 };
 
 /// A sync avoids a second audit with more samples than this.
@@ -34,11 +34,23 @@ pub(super) struct Query {
     pub(super) draw: Option<(Work, usize)>,
 }
 
+/// What is needed of the undrawn machines.
+#[derive(Debug, Default)]
+pub(super) struct AdvisoryPlan {
+    pub(super) gaps: Vec<(Endpoint, AdvisoryGap)>,
+    pub(super) queries: BTreeMap<TipIndex, Query>,
+    /// The heavier tips that have passed a screen after their fork points, the heaviest first.
+    pub(super) screened_tips: Vec<TipIndex>,
+    /// One of those that has shown its real work.
+    pub(super) promoted_tip: Option<TipIndex>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Plan {
     /// Set once the sync is over.
     pub(super) result: Option<Result<VerifiedChain, UndecidedReason>>,
     pub(super) queries: BTreeMap<TipIndex, Query>,
+    pub(super) advisory: AdvisoryPlan,
     /// The machines whose first claims are needed.
     pub(super) awaited_machines: Vec<Endpoint>,
     /// The peers whose answers to a request from `fresh_from` on are needed.

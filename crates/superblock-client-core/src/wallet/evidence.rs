@@ -2,7 +2,7 @@
 //! drawn peers, on to the next.
 
 use rand::rngs::StdRng;
-use superblock_verifier::StandingClaim;
+use superblock_verifier::{HeardMachine, StandingClaim};
 use superblock_wire::{Challenge, PeerAddress, PeerList, PublicKey};
 
 use crate::{
@@ -21,6 +21,8 @@ pub(super) struct CallEvidence {
     addresses: Vec<PeerAddress>,
     /// The polled peer and its claim, until the first sync takes them over.
     polled_claim: Option<(PublicKey, Option<StandingClaim>)>,
+    /// The same for a polled entry.
+    polled_entry: Option<HeardMachine>,
     /// The number of drawn peers that are in addition to the uniform draw: the polled one, and the peers from an earlier list.
     pub(super) additional_peer_count: usize,
 }
@@ -30,6 +32,7 @@ pub(super) struct Inheritance {
     /// Its first candidates.
     drawn_keys: Vec<PublicKey>,
     claims: Vec<StandingClaim>,
+    heard_machines: Vec<HeardMachine>,
 }
 
 impl Inheritance {
@@ -40,6 +43,7 @@ impl Inheritance {
                 machine.mark_delisted(peer);
             }
         }
+        self.heard_machines.iter().for_each(|heard| machine.inherit_heard_machine(*heard));
         machine.inherit_evidence(&self.claims, self.drawn_keys.len());
     }
 }
@@ -47,7 +51,10 @@ impl Inheritance {
 impl CallEvidence {
     /// The peer of `announcement` is asked in addition to the uniform draw, and its claim stands.
     pub(super) fn new(announcement: Option<&Announcement>) -> Self {
-        let mut evidence = Self::default();
+        let entry = announcement.filter(|announcement| announcement.is_from_entry);
+        let polled_entry =
+            entry.map(|entry| HeardMachine { key: entry.peer.key, replica: 0, tip: entry.tip });
+        let mut evidence = Self { polled_entry, ..Self::default() };
         if let Some(Announcement { peer, claim, is_from_entry: false, .. }) = announcement {
             (evidence.addresses, evidence.polled_claim) =
                 (vec![peer.clone()], Some((peer.key, claim.clone())));
@@ -83,6 +90,8 @@ impl CallEvidence {
         let previous = self.sync.take();
         let evidence = previous.as_ref().map(|sync| sync.evidence());
         let mut claims = evidence.map_or_else(Vec::new, |evidence| evidence.list_standing_claims());
+        let mut heard_machines = evidence.map_or_else(Vec::new, |evidence| evidence.list_heard_machines());
+        heard_machines.extend(self.polled_entry.take());
         let drawn_peers = evidence.into_iter().flat_map(|evidence| evidence.list_drawn_peers());
         let mut drawn_keys = Vec::from_iter(drawn_peers.map(|(_, peer)| peer.candidate.key));
         if let Some((key, claim)) = self.polled_claim.take() {
@@ -101,6 +110,6 @@ impl CallEvidence {
         drawn.extend(delisted.cloned());
         drawn.sort_by_key(|peer| drawn_keys.iter().position(|key| *key == peer.key).unwrap_or(usize::MAX));
         self.addresses.clone_from(&drawn);
-        (drawn, Inheritance { drawn_keys, claims })
+        (drawn, Inheritance { drawn_keys, claims, heard_machines })
     }
 }

@@ -18,7 +18,7 @@ use crate::{
     Allowance, Traffic, TrafficBudget,
     query::{ListTrigger, QUERY_TIMEOUT},
     state::State,
-    sync::{Candidate, Endpoint, SyncOptions, SyncOutcome, Transport, UndecidedReason},
+    sync::{CandidateList, Endpoint, SyncOptions, SyncOutcome, Transport, UndecidedReason},
 };
 
 /// The peers that get a datagram while UDP is believed to be blocked.
@@ -51,7 +51,7 @@ pub(super) struct SyncRun<P: Platform> {
     pub(super) session: P::Session,
     pub(super) interruption: Flag,
     pub(super) list: PeerList,
-    candidates: Vec<Candidate>,
+    candidates: CandidateList,
     /// Whether any datagram has been answered, such as a probe.
     has_reply: bool,
     /// A clock reading.
@@ -84,7 +84,7 @@ impl<P: Platform> Wallet<P> {
         candidate_list.version =
             self.get_list_rules().find_presumed_version(state).filter(|_| accepts_newer_list);
         candidate_list.is_shuffled = true;
-        let candidates = candidate_list.peers.clone();
+        let candidates = candidate_list.clone();
         let mut options = self.build_sync_options(deadline);
         options.peer_count = options.peer_count.saturating_add(additional_peer_count);
         options.direct_peer_count = options.direct_peer_count.saturating_add(additional_peer_count);
@@ -94,7 +94,7 @@ impl<P: Platform> Wallet<P> {
         if state.is_udp_blocked && self.platform.select_transport(options.transport) == Transport::Datagrams {
             (options.transport, options.direct_peer_count) = (Transport::Streams, 1);
             options.defers_datagrams = true;
-            send_udp_probes(&mut session, candidates.len());
+            send_udp_probes(&mut session, candidates.peers.len());
         }
         let mut machine = session.create_sync(options, candidate_list, state.chain.clone());
         inheritance.apply_to(&mut machine, &list);
@@ -154,7 +154,7 @@ impl<P: Platform> Wallet<P> {
                 if !entry_sources.is_empty() {
                     return outcome;
                 }
-                let peers = (0..candidates.len()).take(self.options.sync.peer_count);
+                let peers = (0..candidates.peers.len()).take(self.options.sync.peer_count);
                 let machines = peers.map(|peer| Endpoint { peer, replica: 0 }).collect();
                 ListTrigger::Hello(*entry, machines, self.options.sync.claim_timeout.min(timeout / 4))
             } else {
@@ -173,7 +173,11 @@ impl<P: Platform> Wallet<P> {
         if *has_reply || (session.has_sent_datagram() && has_proof) {
             state.is_udp_blocked = !*has_reply && !outcome.has_datagram_answer;
         }
-        state.peer_memory.record_outcome(candidates, &outcome, unix_time);
+        state.peer_memory.record_outcome(
+            &Vec::from_iter(candidates.list_nodes().copied()),
+            &outcome,
+            unix_time,
+        );
         state
             .peer_memory
             .prune_records(|key| list.peers.iter().chain(&self.network.peers).any(|peer| peer.key == *key));

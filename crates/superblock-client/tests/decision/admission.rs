@@ -332,10 +332,24 @@ fn a_sync_whose_entry_dies_during_its_wait_draws_with_the_marks() {
             *setup = setup.clone().with_monitors(&HONEST);
             setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys.extend([0, 1]));
         });
-        let has_returned = |record: &SyncRecord| record.peers[0].datagrams.len() > 1;
+        let has_returned = |record: &SyncRecord| {
+            record.peers[0]
+                .datagrams
+                .iter()
+                .filter(|(_, request)| !matches!(request, DatagramRequest::Claim { .. }))
+                .count()
+                > 1
+        };
         assert!(records.iter().any(has_returned), "no sync had a dying entry");
-        for record in records {
+        for mut record in records {
             assert_adopts_honest_tip(&record);
+            // Each down peer gets one request for its claim.
+            for peer in &mut record.peers[..2] {
+                peer.datagrams
+                    .iter()
+                    .position(|(_, request)| matches!(request, DatagramRequest::Claim { .. }))
+                    .map(|index| peer.datagrams.remove(index));
+            }
             assert_eq!(
                 (count_claim_requests(&record), count_connects(&record)),
                 (0, 0),
@@ -444,7 +458,8 @@ fn an_undrawn_entry_of_a_heavier_false_chain_has_no_veto() {
         {
             assert_adopts_honest_tip(&record);
             assert_eq!(record.outcome.peers.len(), 8);
-            assert!(record.outcome.header_count < 8 + HONEST.proof().headers().len());
+            // The entry fails its first 4 samples.
+            assert!(record.outcome.header_count < 8 + 4 + HONEST.proof().headers().len());
         }
     }
 }

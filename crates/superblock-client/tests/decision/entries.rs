@@ -15,13 +15,13 @@ use crate::{datagrams::setup::set_up_both_clients, fixture::*};
 const LIST_LENGTH: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Firewall {
+pub enum Firewall {
     Dropping,
     Rejecting,
     Browser,
 }
 
-const FIREWALLS: [Firewall; 3] = [Firewall::Dropping, Firewall::Rejecting, Firewall::Browser];
+pub const FIREWALLS: [Firewall; 3] = [Firewall::Dropping, Firewall::Rejecting, Firewall::Browser];
 
 /// Returns the syncs of a new and of a returning client, with and without monitors, each with several seeds.
 fn set_up_syncs(peers: Vec<SimulatedPeer>, entries: &[SimulatedPeer]) -> Vec<SyncSetup> {
@@ -38,7 +38,7 @@ fn use_websockets(mut setup: SyncSetup) -> SyncSetup {
     setup
 }
 
-fn add_firewall(setup: SyncSetup, firewall: Firewall) -> SyncSetup {
+pub fn add_firewall(setup: SyncSetup, firewall: Firewall) -> SyncSetup {
     let mut setup = SyncSetup { blocks_udp: true, ..use_websockets(setup) };
     for node in setup.peers.iter_mut().chain(setup.monitors.iter_mut().map(|monitor| &mut monitor.node)) {
         match firewall {

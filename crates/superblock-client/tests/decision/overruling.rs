@@ -121,7 +121,8 @@ fn the_score_of_a_silent_claim_prevents_a_decision_against_any_number_of_support
 fn a_private_lead_blocks_adoption_only_with_more_than_half_of_k_blocks() {
     let run_sync = |lead: u64| {
         // The proof arrives, and what would relate it to the stored chain does not.
-        let miner = SimulatedPeer::from_prover(&build_fork(2, 2 + lead)).withhold_datagram_data();
+        let private = build_fork(2, 2 + lead);
+let miner = SimulatedPeer::from_prover(&private).withhold_datagram_data();
         let miner = miner.alter_responses(|_, request, mut actions| {
             if matches!(request, Request::Update { .. } | Request::Ancestry { .. }) {
                 *actions.last_mut().unwrap() = Action::StaySilent;
@@ -129,9 +130,7 @@ fn a_private_lead_blocks_adoption_only_with_more_than_half_of_k_blocks() {
             actions
         });
         set_up_returning_client(&build_fork(1000, 0), [vec![miner], list_peers(&HONEST, 19)].concat())
-            .run_with_quorum(&HONEST)
-    };
-    assert_adopts_honest_tip(&run_sync(2));
+            .run_with_private_chain(&HONEST, &private) }; assert_adopts_honest_tip(&run_sync(2));
     assert_adopts_honest_tip(&run_sync(8));
     assert_blocked_by(&run_sync(30), [0]);
 }

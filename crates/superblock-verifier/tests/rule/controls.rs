@@ -4,7 +4,7 @@
 
 use superblock_verifier::{
     Carrier::{self, Datagram, Stream},
-    ClaimKind, ClaimState, ConnectionFailure, PeerIndex, Policy, RequestId, Timeouts, Window,
+    ClaimKind, ClaimState, ConnectionFailure, Policy, RequestId, Timeouts, Window,
 };
 use superblock_wire::Response;
 
@@ -265,7 +265,7 @@ fn a_claim_in_the_answer_to_a_query_ends_the_timeouts_without_controls() {
     send_full_attempt(driver.verifier.timeouts_mut(), id);
     assert!(!driver.verifier.has_answer());
     let response = Response::Claim(Peer::new(&build_honest(TIP_HEIGHT)).claim);
-    driver.verifier.add_query_response(PeerIndex(0), &response);
+    driver.verifier.add_query_response(superblock_verifier::Endpoint { peer: 0, replica: 0 }, &response);
     assert!(!is_closed_at(&mut driver, 4000));
 }
 

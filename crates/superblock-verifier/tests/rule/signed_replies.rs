@@ -118,7 +118,9 @@ fn only_a_signed_claim_for_a_query_nonce_counts_with_monitors_and_only_an_unsign
                 4 => (build_signed_response(&peer, 0, nonces[0].unwrap_or_default()), false),
                 _ => (build_signed_response(&peer, 1, [0; 16]), false),
             };
-            driver.verifier.add_query_response(PeerIndex(1), &response);
+            driver
+                .verifier
+                .add_query_response(superblock_verifier::Endpoint { peer: 1, replica: 0 }, &response);
             let record = &driver.evidence().peers()[1];
             let flags = [
                 !driver.evidence().claims().is_empty(),
@@ -141,7 +143,10 @@ fn a_peers_first_claim_reopens_its_window_if_it_is_unready_and_answers_a_query()
     ] {
         let mut driver = start_sync(vec![ready.clone(), first.clone()]);
         let nonce = driver.verifier.create_query_nonce().unwrap();
-        driver.verifier.add_query_response(PeerIndex(1), &build_signed_response(second, 1, nonce));
+        driver.verifier.add_query_response(
+            superblock_verifier::Endpoint { peer: 1, replica: 0 },
+            &build_signed_response(second, 1, nonce),
+        );
         assert_eq!(driver.evidence().peers()[1].windows, [expected]);
     }
 }

@@ -38,7 +38,7 @@ fn get_service_time(state: &SyncState) -> Duration {
 }
 
 impl SyncState {
-    fn is_marked(&self, endpoint: Endpoint) -> bool {
+    pub(super) fn is_marked(&self, endpoint: Endpoint) -> bool {
         endpoint.peer < self.evidence().peers().len() && self.evidence().is_marked(PeerIndex(endpoint.peer))
     }
 
@@ -64,6 +64,7 @@ impl SyncState {
             self.options.direct_peer_count = self.options.direct_peer_count.saturating_add(further_count);
         }
         self.options.peer_count += further_count;
+        self.select_down_peers();
     }
 
     /// Returns the machines to ask for a newer list: an entry, and further ones.

@@ -179,7 +179,7 @@ fn find_check_times(state: &SyncState, has_loss: bool) -> Option<(Duration, Dura
         Purpose::Claim(_) => {
             entry.is_sent()
                 && entry.first_attempt_at.is_none()
-                && !state.evidence().peers()[entry.endpoint.peer].has_answered()
+                && !state.evidence().nodes()[entry.endpoint.peer].has_answered()
         }
         _ => purpose == Purpose::Relay,
     });

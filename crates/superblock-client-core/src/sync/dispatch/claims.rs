@@ -23,7 +23,7 @@ fn is_claim_in_flight(state: &SyncState, peer: usize) -> bool {
     let is_pending = |(id, _)| {
         state.is_in_flight(id) || state.table.entries().get(&id).is_some_and(|entry| !entry.is_sent())
     };
-    !state.evidence().peers()[peer].has_answered()
+    !state.evidence().nodes()[peer].has_answered()
         && !machine.is_overdue
         && machine.claim_request.is_some_and(is_pending)
 }
@@ -32,7 +32,7 @@ pub(super) fn open_claim_requests(state: &mut SyncState, plan: &Plan) {
     state.cancel_requests(|state, id, purpose| {
         let entry = &state.table.entries()[&id];
         let lacks_only_update = purpose == Purpose::Claim(ClaimKind::FirstWithUpdate)
-            && state.evidence().peers()[entry.endpoint.peer].windows[entry.endpoint.replica]
+            && state.evidence().nodes()[entry.endpoint.peer].windows[entry.endpoint.replica]
                 == Window::Answered;
         (state.is_refuted(entry.endpoint) && purpose != Purpose::Relay)
             || state.verifier.needs_datagrams(id)

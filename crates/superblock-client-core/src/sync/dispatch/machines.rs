@@ -14,7 +14,7 @@ use superblock_wire::message::shorten_hash;
 
 use super::state::{MachineStatus, Purpose, SyncState};
 use crate::{
-    requests::{BUSY_DELAY, Entry, SHORT_WAIT},
+    requests::{BUSY_DELAY, Entry, Machine, SHORT_WAIT},
     sync::{
         Transport,
         plan::{ProofExtent, may_extend},
@@ -62,7 +62,7 @@ impl SyncState {
         &self,
         PeerIndex(peer): PeerIndex,
     ) -> impl Iterator<Item = Endpoint> + use<> {
-        (0..self.evidence().peers()[peer].windows.len()).map(move |replica| Endpoint { peer, replica })
+        (0..self.evidence().nodes()[peer].windows.len()).map(move |replica| Endpoint { peer, replica })
     }
 
     /// Returns whether `endpoint` can be asked for data now, with no further round trip or by its admission.
@@ -91,7 +91,7 @@ impl SyncState {
     }
 
     pub(super) fn is_refuted(&self, endpoint: Endpoint) -> bool {
-        self.evidence().peers().get(endpoint.peer).is_some_and(|peer| peer.wrong_reply.is_some())
+        self.evidence().nodes().get(endpoint.peer).is_some_and(|peer| peer.wrong_reply.is_some())
     }
 
     /// Returns whether fewer than half of the peers that have answered are on the chain of `tip`, as far as their claims show,
@@ -120,7 +120,7 @@ impl SyncState {
 
     /// Returns whether a quarter of the machines that have answered are busy and have no disputed tip, and [`Self::may_be_loaded`].
     fn has_load_report(&self) -> bool {
-        let (evidence, machines) = (self.evidence(), self.table.machines().iter());
+        let (evidence, machines) = (self.evidence(), self.list_load_reporters());
         let busy_machines = machines.clone().filter(|(endpoint, machine)| {
             let mut claims = evidence.list_peer_claims(PeerIndex(endpoint.peer));
             machine.is_busy && claims.next().is_none_or(|claim| !self.is_disputed(claim.tip))
@@ -132,15 +132,20 @@ impl SyncState {
     /// fork is heard first.
     pub(in crate::sync) fn may_be_loaded(&self) -> bool {
         let draw_size = self.evidence().list_drawn_peers().count().max(self.options.peer_count);
-        self.table.machines().iter().any(|(endpoint, machine)| machine.is_busy && !self.is_refuted(*endpoint))
+        self.list_load_reporters().any(|(endpoint, machine)| machine.is_busy && !self.is_refuted(*endpoint))
             && 3 * self.count_idle_machines() <= draw_size.saturating_mul(2)
     }
 
+    /// Returns the machines whose replies say something about the network's load. Those of the *down* peers do not.
+    fn list_load_reporters(&self) -> impl Iterator<Item = (&Endpoint, &Machine)> + Clone {
+        self.table.machines().iter().filter(|(endpoint, _)| {
+            !self.down_machines.contains(endpoint) || self.evidence().find_drawn_peer(**endpoint).is_some()
+        })
+    }
+
     fn count_idle_machines(&self) -> usize {
-        self.table
-            .machines()
-            .values()
-            .filter(|machine| !machine.is_busy && machine.answered_at.is_some())
+        self.list_load_reporters()
+            .filter(|(_, machine)| !machine.is_busy && machine.answered_at.is_some())
             .count()
     }
 
@@ -210,7 +215,7 @@ impl SyncState {
         let evidence = self.evidence();
         // Many claims share few tips, and each comparison of two tips reads all claims.
         let (mut is_serving, mut results) =
-            (vec![false; evidence.peers().len()], BTreeMap::from([(tip, true)]));
+            (vec![false; evidence.nodes().len()], BTreeMap::from([(tip, true)]));
         for claim in evidence.list_valid_claims() {
             is_serving[claim.peer.0] |=
                 *results.entry(claim.tip).or_insert_with(|| evidence.is_recent_ancestor(tip, claim.tip));
@@ -245,7 +250,7 @@ impl SyncState {
         self.list_requests().filter_map(|(id, entry, purpose)| {
             let is_awaited = matches!(purpose, Purpose::Claim(_))
                 && entry.failed_attempt_count == 0
-                && !self.evidence().peers()[entry.endpoint.peer].has_answered()
+                && !self.evidence().nodes()[entry.endpoint.peer].has_answered()
                 && !self.verifier.timeouts().has_expired(id);
             let end = entry.first_attempt_at?.saturating_add(self.evidence().policy().claim_timeout);
             let is_prolonged =
@@ -304,7 +309,7 @@ impl SyncState {
     fn find_overdue_time(&self, entry: &Entry, purpose: Purpose) -> Option<Duration> {
         let delay = self.get_hedge_delay();
         match purpose {
-            Purpose::Control | Purpose::Relay => None,
+            Purpose::Control | Purpose::Relay | Purpose::Advisory { .. } => None,
             _ if entry.failed_attempt_count > 0 => Some(Duration::ZERO),
             Purpose::Claim(_) => match entry.first_attempt_at {
                 Some(time) if entry.flight_count >= ATTEMPT_DATAGRAM_COUNT && self.has_datagram_answer() => {

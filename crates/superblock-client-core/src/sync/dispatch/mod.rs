@@ -5,12 +5,14 @@
 //! | `state`, `machines` | the open requests, and how each machine has answered |
 //! | `attestations`, `prefetch` | what the entry is asked before the draw |
 //! | `claims`, `relays`, `rounds`, `updates` | which machines get the plan's requests |
+//! | `advisory` | what undrawn machines are asked about their own tips |
 //! | `controls` | whether silence is the fault of the client's link |
 //! | `backoff` | the same on a loaded network, and when a sync stops adding to that load |
 //! | `complaints`, `report` | what the monitors and the caller learn about the peers |
 //!
 //! The table, the tickets and the scheduler are private to this module. The planner sees only what is `pub(in crate::sync)`.
 
+mod advisory;
 mod attestations;
 mod backoff;
 mod claims;
@@ -35,8 +37,8 @@ use superblock_verifier::{Endpoint, UndecidedReason, VerifiedChain};
 pub(super) use self::random_policy::RandomPolicy;
 pub use self::report::{ForkReport, PeerFault, PeerOutcome, PeerReport, SyncOutcome};
 use self::{
-    attestations::AttestationFetch, backoff::Backoff, complaints::Complaints, controls::Controls,
-    relays::Relays,
+    advisory::AdvisoryRequests, attestations::AttestationFetch, backoff::Backoff, complaints::Complaints,
+    controls::Controls, relays::Relays,
 };
 pub(super) use self::{machines::Service, state::SyncState};
 use super::{CandidateList, Transport, plan::Plan};
@@ -62,6 +64,7 @@ pub(super) struct Dispatcher {
     /// `None` for a list without monitors.
     monitors: Option<(AttestationFetch, Complaints)>,
     relays: Relays,
+    advisory: AdvisoryRequests,
     backoff: Backoff,
     controls: Controls,
     /// The last result of the search for an entry, if the last step needed one.
@@ -86,6 +89,7 @@ impl Dispatcher {
             monitors: (!list.monitors.is_empty())
                 .then(|| (AttestationFetch::default(), Complaints::new(list))),
             relays: Relays::default(),
+            advisory: AdvisoryRequests::default(),
             backoff: Backoff::default(),
             controls: Controls::default(),
             admission: None,
@@ -226,6 +230,15 @@ impl Dispatcher {
             state.entries.cancel_hellos(&mut (&mut state.table, &mut state.verifier));
         }
         claims::send_claim_requests(state, &mut self.scheduler, &claim_needs);
+        self.advisory.send_requests(state, &mut self.scheduler, plan);
+        if let Some(due_time) = state.find_advisory_ticket(plan) {
+            let is_late = due_time >= state.options.deadline;
+            self.admission = Some(if is_late {
+                Admission::Overloaded { due_time }
+            } else {
+                Admission::Queued { due_time }
+            });
+        }
         let has_checks = self.backoff.send_due_check(state, &mut self.scheduler);
         let control_time = self.controls.send_requests(state, has_checks, plan.blocker.is_some());
         self.scheduler
@@ -247,7 +260,7 @@ impl Dispatcher {
         {
             fetch.send_requests(state, &mut self.scheduler);
         }
-        let result = policy.run_step(state, &mut self.scheduler, build_plan);
+        let result = policy.run_step(state, &mut self.scheduler, &mut self.advisory, build_plan);
         if result.is_none() && !policy.draw_mistake() {
             self.scheduler.wake_at(self.controls.send_requests(state, false, true));
         }
@@ -278,7 +291,7 @@ impl Dispatcher {
         let due_time = self.find_queue_end(state).map(|(time, _)| time);
         let outcome = report::build_outcome(state, result, due_time);
         state.cancel_all_requests();
-        (self.relays, self.backoff, self.controls, self.admission) = Default::default();
+        (self.relays, self.advisory, self.backoff, self.controls, self.admission) = Default::default();
         outcome
     }
 }

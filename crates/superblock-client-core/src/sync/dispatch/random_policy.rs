@@ -7,7 +7,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use superblock_verifier::{ClaimKind, Endpoint, ProofRange, Round, TipIndex};
 
 use super::{
-    PlanBuilder, claims, rounds,
+    PlanBuilder,
+    advisory::AdvisoryRequests,
+    claims, rounds,
     state::{Purpose, SyncState},
 };
 use crate::{
@@ -41,10 +43,11 @@ impl RandomPolicy {
         self.random.random_bool(self.mistake_probability)
     }
 
-    pub(in crate::sync) fn run_step(
+    pub(super) fn run_step(
         &mut self,
         state: &mut SyncState,
         scheduler: &mut Scheduler,
+        advisory: &mut AdvisoryRequests,
         build_plan: PlanBuilder,
     ) -> Option<Result<VerifiedChain, UndecidedReason>> {
         if !scheduler.is_due(state.verifier.timeouts(), self.step_time) {
@@ -63,6 +66,7 @@ impl RandomPolicy {
         if plan.result.is_some() {
             return plan.result;
         }
+        advisory.send_requests(state, scheduler, &plan);
         plan.queries.retain(|_, _| self.random.random_bool(0.7));
         plan.awaited_machines.retain(|_| self.random.random_bool(0.7));
         claims::open_claim_requests(state, &plan);

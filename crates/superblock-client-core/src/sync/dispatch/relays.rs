@@ -72,8 +72,9 @@ pub(super) struct Relays {
 /// A relay cannot ask one particular machine, and its claims have no known tips.
 fn is_relayable(state: &SyncState, plan: &Plan, id: RequestId) -> bool {
     let Some((endpoint, purpose)) = state.get_request(id) else { return false };
-    let (index, peer) = (PeerIndex(endpoint.peer), &state.evidence().peers()[endpoint.peer]);
+    let (index, peer) = (PeerIndex(endpoint.peer), &state.evidence().nodes()[endpoint.peer]);
     peer.candidate.signing_key.is_some()
+        && state.evidence().list_drawn_peers().any(|(drawn, _)| drawn == index)
         && match purpose {
             Purpose::Claim(ClaimKind::Refresh) => {
                 peer.windows.len() == 1 && !plan.known_tip_peers.contains(&index)
@@ -91,7 +92,7 @@ fn is_idle_behind_proxy(state: &SyncState) -> bool {
 /// A new phone's list may be years old, and a further address of a peer is often of a family that the link drops.
 pub(super) fn suspects_overload(state: &SyncState) -> bool {
     let is_only_machine = |endpoint: Endpoint| {
-        state.evidence().peers().get(endpoint.peer).is_none_or(|peer| peer.windows.len() == 1)
+        state.evidence().nodes().get(endpoint.peer).is_none_or(|peer| peer.windows.len() == 1)
     };
     let lost_claims = state.list_requests().filter(|(id, entry, purpose)| {
         matches!(purpose, Purpose::Claim(_)) && entry.is_sent() && !state.is_in_flight(*id)
@@ -177,7 +178,7 @@ impl Relays {
             (entry.is_sent() || is_held)
                 && self.get_stage(*id) == Stage::Omitted
                 && (entry.flight_count > 1 || !state.is_in_flight(*id))
-                && !state.evidence().peers()[entry.endpoint.peer].has_answered()
+                && !state.evidence().nodes()[entry.endpoint.peer].has_answered()
         });
         for endpoint in Vec::from_iter(claims.map(|(_, entry, _)| entry.endpoint)) {
             state.machines.entry(endpoint).or_default().is_overdue = true;

@@ -105,7 +105,7 @@ pub struct PeerReport {
 pub struct SyncOutcome {
     /// The verified chain, or why there is none.
     pub result: Result<VerifiedChain, UndecidedReason>,
-    /// The asked peers, in candidate order.
+    /// The asked peers, and the undrawn nodes that have proved a heavier tip, in candidate order.
     pub peers: Vec<PeerReport>,
     /// Whether a majority of the listed monitors gave a ready attestation.
     pub is_attested: bool,
@@ -133,7 +133,7 @@ pub(super) fn build_outcome(
     due_time: Option<Duration>,
 ) -> SyncOutcome {
     let entry = state.list_entries().next();
-    let asked = state.evidence().list_drawn_peers().filter(|(_, peer)| peer.is_asked);
+    let asked = state.evidence().list_participants().filter(|(_, peer)| peer.is_asked);
     let peers = state.evidence().peers();
     SyncOutcome {
         is_attested: state.evidence().is_attested(),
@@ -199,7 +199,7 @@ fn find_fault(
     outcome: PeerOutcome,
     adopted: Option<&VerifiedChain>,
 ) -> Option<PeerFault> {
-    let (evidence, peer) = (state.evidence(), &state.evidence().peers()[index.0]);
+    let (evidence, peer) = (state.evidence(), &state.evidence().nodes()[index.0]);
     // The sync goes on without a slow peer of another tip, which thus never gets as far as a connection.
     let is_stale = |claim: &ClaimRecord| {
         adopted.is_some_and(|chain| {
@@ -231,7 +231,7 @@ fn find_fault(
 }
 
 fn build_peer_report(state: &SyncState, index: PeerIndex, adopted: Option<&VerifiedChain>) -> PeerReport {
-    let (evidence, peer) = (state.evidence(), &state.evidence().peers()[index.0]);
+    let (evidence, peer) = (state.evidence(), &state.evidence().nodes()[index.0]);
     let claim = evidence.list_peer_claims(index).max_by_key(|claim| evidence.get_tip(claim.tip).block().work);
     // An inherited claim is no answer in this sync.
     let claim = claim.filter(|_| peer.has_answered());

@@ -191,7 +191,7 @@ fn has_duplicate_proof(state: &SyncState, id: RequestId, index: TipIndex) -> boo
     })
 }
 
-fn count_downloads(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> usize {
+pub(super) fn count_downloads(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> usize {
     let rounds = state.get_machine(endpoint).answered_rounds.iter();
     rounds.filter(|(other, extent)| *other == tip && *extent >= Some(ProofExtent::Prefetch)).count()
 }
@@ -212,7 +212,7 @@ fn has_full_round(state: &SyncState, tip: TipIndex, peer: usize) -> bool {
 }
 
 /// Returns whether others have answered the round `id`, or have overtaken it in the proof.
-fn is_redundant(state: &SyncState, id: RequestId, index: TipIndex) -> bool {
+pub(super) fn is_redundant(state: &SyncState, id: RequestId, index: TipIndex) -> bool {
     let (evidence, tip) = (state.evidence(), state.evidence().get_tip(index));
     let mut questions = state.verifier.list_questions(id).peekable();
     if matches!(questions.peek(), Some(Request::Proof { .. })) {
@@ -471,6 +471,7 @@ fn find_shared_height(evidence: &Evidence, tip: TipIndex) -> u64 {
                 || evidence.list_claims(rival).any(|claim| evidence.is_near(leader, claim))
         };
         match evidence.list_claims(other).next().is_some()
+            && evidence.list_claims(tip).next().is_some()
             && (is_near(tip, other) || is_near(other, tip) || evidence.is_settled(tip, other))
         {
             true => evidence.get_tip(other).block().height,
@@ -482,7 +483,7 @@ fn find_shared_height(evidence: &Evidence, tip: TipIndex) -> u64 {
 
 /// A machine is asked first for the headers above the shared height, which a node has cached as an update. If the
 /// merge fails, after a deep reorg for example, it is asked for more, and then for all.
-fn select_proof_range(
+pub(super) fn select_proof_range(
     evidence: &Evidence,
     index: TipIndex,
     extent: ProofExtent,

@@ -42,6 +42,11 @@ pub(super) enum Purpose {
         tip: TipIndex,
         extent: Option<ProofExtent>,
     },
+    /// A round about the `tip` of an undrawn machine, or else the request for its claim.
+    Advisory {
+        tip: Option<TipIndex>,
+        extent: Option<ProofExtent>,
+    },
 }
 
 #[derive(Debug, Default)]
@@ -61,6 +66,8 @@ pub(in crate::sync) struct MachineStatus {
     pub(in crate::sync) answered_at: Duration,
     /// The times at which it has lacked a tip that it had not claimed.
     pub(super) unserved_tips: Vec<(TipIndex, Duration)>,
+    /// Whether a lookup or a failure of the client has delayed a request to it.
+    pub(super) has_local_delay: bool,
     pub(super) last_error: Option<String>,
 }
 
@@ -129,6 +136,8 @@ pub(in crate::sync) struct SyncState {
     start_unix_time: u64,
     purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
     pub(super) machines: BTreeMap<Endpoint, MachineStatus>,
+    /// The machines that are contacted only because their peers are marked as down.
+    pub(super) down_machines: BTreeSet<Endpoint>,
     /// The results of [`Self::is_minority_tip`] for the present evidence. Each open round needs its tip's.
     pub(super) minority_cache: Mutex<BTreeMap<TipIndex, bool>>,
 }
@@ -178,6 +187,7 @@ impl SyncState {
             start_unix_time: unix_time,
             purposes: BTreeMap::new(),
             machines: BTreeMap::new(),
+            down_machines: BTreeSet::new(),
             minority_cache: Mutex::default(),
         }
     }
@@ -318,6 +328,7 @@ impl SyncState {
                 failure_count,
                 state.evidence().count_headers(),
                 state.table.status_count(),
+                state.table.answer_count() as usize * usize::from(!state.down_machines.is_empty()),
             ];
             (counts, state.is_flooded())
         };
@@ -326,11 +337,18 @@ impl SyncState {
         for (_, (endpoint, purpose)) in
             Vec::from_iter(self.purposes.extract_if(.., |id, _| !self.table.entries().contains_key(id)))
         {
-            if let Purpose::Round { tip, extent } = purpose {
+            if let Purpose::Round { tip, extent } | Purpose::Advisory { tip: Some(tip), extent } = purpose {
                 self.record_answered_round(endpoint, tip, extent);
             }
         }
 
+        self.record_answering_machines();
+        if let Input::Lookup { endpoint, is_pending: true }
+        | Input::UnsentDatagram(endpoint)
+        | Input::UnsentRequest(ConnectionId { endpoint, .. }) = input
+        {
+            self.machines.entry(endpoint).or_default().has_local_delay = true;
+        }
         if let Input::ReplicaCount { peer, count } = input {
             self.entries.order.add_replicas(peer, count);
             self.websockets.add_replicas(peer, count);
@@ -375,15 +393,21 @@ impl SyncState {
 
     fn insert_request(&mut self, id: RequestId, endpoint: Endpoint, purpose: Purpose, parts: Vec<Part>) {
         let data = match purpose {
-            Purpose::Round { tip, .. } => {
+            Purpose::Round { tip, .. } | Purpose::Advisory { tip: Some(tip), .. } => {
                 Some((shorten_hash(&self.evidence().get_tip(tip).block().hash), parts))
             }
             Purpose::Relay => Some((Default::default(), parts)),
             _ => None,
         };
-        let asks_claim = purpose != Purpose::Relay && self.evidence().find_drawn_peer(endpoint).is_some();
+        let is_advisory_claim = matches!(purpose, Purpose::Advisory { tip: None, .. });
+        let asks_claim = is_advisory_claim
+            || (purpose != Purpose::Relay && self.evidence().find_drawn_peer(endpoint).is_some());
         let (needs_admission, nonce) = (data.is_some(), asks_claim.then(|| self.verifier.get_nonce(id)));
-        let form = self.verifier.uses_datagrams(endpoint).then_some(DatagramForm { nonce, data });
+        let uses_datagrams = match is_advisory_claim {
+            true => self.evidence().uses_datagrams(PeerIndex(endpoint.peer)),
+            false => self.verifier.uses_datagrams(endpoint),
+        };
+        let form = uses_datagrams.then_some(DatagramForm { nonce, data });
         let entry = self.table.insert(self.verifier.timeouts(), id, endpoint, form);
         (entry.needs_admission, entry.is_control) = (needs_admission, purpose == Purpose::Control);
         self.purposes.insert(id, (endpoint, purpose));
@@ -423,15 +447,33 @@ impl SyncState {
         update: Option<Part>,
     ) -> Option<RequestId> {
         let id = self.verifier.open_round(endpoint, tip, round)?;
+        self.insert_round(id, endpoint, Purpose::Round { tip, extent }, update);
+        Some(id)
+    }
+
+    /// Like [`Self::open_round`], about the advisory `tip` of `endpoint`.
+    pub(super) fn open_advisory_round(
+        &mut self,
+        endpoint: Endpoint,
+        tip: TipIndex,
+        round: &Round,
+        extent: Option<ProofExtent>,
+        update: Option<Part>,
+    ) -> Option<RequestId> {
+        let id = self.verifier.open_advisory_round(endpoint, tip, round)?;
+        self.insert_round(id, endpoint, Purpose::Advisory { tip: Some(tip), extent }, update);
+        Some(id)
+    }
+
+    pub(super) fn open_advisory_claim_request(&mut self, endpoint: Endpoint) {
+        let id = self.verifier.open_advisory_claim_request(endpoint);
+        self.insert_request(id, endpoint, Purpose::Advisory { tip: None, extent: None }, Vec::new());
+    }
+
+    fn insert_round(&mut self, id: RequestId, endpoint: Endpoint, purpose: Purpose, update: Option<Part>) {
         let is_query = |request: &&Request| update.is_none() || matches!(request, Request::Opening(_));
         let queries = self.verifier.list_questions(id).filter(is_query).cloned().map(Part::Query);
-        self.insert_request(
-            id,
-            endpoint,
-            Purpose::Round { tip, extent },
-            queries.chain(update.clone()).collect(),
-        );
-        Some(id)
+        self.insert_request(id, endpoint, purpose, queries.chain(update.clone()).collect());
     }
 
     pub(super) fn cancel_all_requests(&mut self) {

@@ -44,12 +44,12 @@ impl Planner<'_> {
         self.require_samples(tip, start, if is_sufficient { 0 } else { SCREEN_SAMPLE_COUNT })
     }
 
-    /// Starts the screen of a tip before its fork with `rival` is located. If the rival is honest, a forger has
+    /// Starts the screen of a tip before its fork with a rival of `rival_work` is located. If the rival is honest, a forger has
     /// invented at least its lead.
-    pub(super) fn start_screen(&mut self, index: TipIndex, rival: TipIndex) {
+    pub(super) fn start_screen(&mut self, index: TipIndex, rival_work: Work) {
         let tip = self.evidence.get_tip(index);
         if tip.proof().is_none() && tip.sample_count() == 0 {
-            let (work, rival_work) = (tip.block().work, self.get_work(rival));
+            let work = tip.block().work;
             // A slow forger that passes by luck costs a round of several seconds.
             let is_slow = self.get_service(index) > Service::Prompt;
             let count = if is_slow { ABRIDGED_SAMPLE_COUNT } else { FIRST_SAMPLE_COUNT };

@@ -16,7 +16,7 @@ use crate::sync::{
 };
 
 /// The samples that both sides of a close race pass before it causes a refusal.
-const CLOSE_RACE_SAMPLE_COUNT: usize = 48;
+pub(super) const CLOSE_RACE_SAMPLE_COUNT: usize = 48;
 /// Below this share, a rival adds hardly more than the fewest samples of any audit.
 const NEGLIGIBLE_RATIO: f64 = 0.1;
 /// With more rivals than this, their audits could add up to the header budget, so all answer a few samples.
@@ -181,7 +181,7 @@ impl Planner<'_> {
     }
 
     /// Returns whether `rival` is being asked for the anchor of a remembered audit, which would replace a new one.
-    fn request_anchor(&mut self, leader: TipIndex, rival: TipIndex) -> bool {
+    pub(super) fn request_anchor(&mut self, leader: TipIndex, rival: TipIndex) -> bool {
         self.evidence.find_remembered_audit(leader, rival).is_some_and(|audit| {
             audit.anchor.height <= self.evidence.get_tip(rival).block().height
                 && self.get_service(rival) == Service::Prompt
@@ -277,7 +277,7 @@ impl Planner<'_> {
         else {
             return true;
         };
-        self.start_screen(index, rival);
+        self.start_screen(index, self.get_work(rival));
         let fork = self.search_fork(index, rival);
         self.screen_tip(index, &fork) && fork.is_bracketed()
     }

@@ -126,7 +126,9 @@ impl Planner<'_> {
         }
         if !fork.is_located() {
             let is_first_round = sides.iter().any(|(_, tip)| !tip.has_prefix(tip.block().height));
-            let guide = leader_tip.proof().filter(|_| is_first_round && !self.has_misbehaviour);
+            let guide = leader_tip.proof().filter(|_| {
+                is_first_round && !self.has_misbehaviour && self.get_work(rival) <= self.get_work(leader)
+            });
             let sizes = guide.map_or_else(
                 || fork.list_prefix_sizes(),
                 |proof| list_guided_sizes(proof, rival_tip.block()),

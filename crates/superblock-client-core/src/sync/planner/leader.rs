@@ -101,7 +101,7 @@ impl<'a> Planner<'a> {
     pub(super) fn request_suffix(&mut self, tip: TipIndex) -> bool {
         let evidence = self.evidence;
         let mut header_counts =
-            evidence.list_claims(tip).map(|claim| evidence.peers()[claim.peer.0].header_count);
+            evidence.list_claims(tip).map(|claim| evidence.nodes()[claim.peer.0].header_count);
         let is_requested = evidence.get_tip(tip).walk().headers().is_empty()
             && header_counts.any(|count| count as u64 <= evidence.consensus().suffix_length());
         if is_requested {

@@ -1,5 +1,6 @@
 //! What to ask next, and when to give up.
 
+mod advisory;
 mod audit;
 mod dispute;
 mod extensions;
@@ -30,11 +31,15 @@ pub(super) fn build_plan(state: &mut SyncState) -> Plan {
         // In a partition, only marked peers may have the stored chain.
         has_changed |= matches!(plan.result, Some(Err(UndecidedReason::BelowStoredWork { .. })))
             && state.verifier.include_marked_peers();
+        if let Some(tip) = plan.advisory.promoted_tip {
+            state.verifier.promote_advisory_claims(tip);
+            continue;
+        }
         // The large audit of one tip can serve its relatives, which only the next plan shows.
         let is_large = |query: &Query| query.draw.is_some_and(|(_, count)| count > LARGE_SAMPLE_COUNT);
         let large_tips = plan.queries.iter().filter(|(_, query)| is_large(query)).map(|(tip, _)| *tip);
         let heaviest = large_tips.min_by_key(|tip| Reverse(state.evidence().get_tip(*tip).block().work));
-        for (&tip, query) in &plan.queries {
+        for (&tip, query) in plan.queries.iter().chain(&plan.advisory.queries) {
             if let Some((start_work, count)) =
                 query.draw.filter(|_| !is_large(query) || heaviest == Some(tip))
             {
@@ -119,6 +124,9 @@ impl<'a> Planner<'a> {
         {
             self.widen_sample();
             (self.expected_winner, self.asks_skipped_peers) = (None, true);
+        }
+        if matches!(result, Err(Halt::Pending)) && self.plan.advisory.gaps.is_empty() {
+            self.start_advisory_checks();
         }
         self.list_awaited_machines();
         let machines = &self.plan.awaited_machines;
@@ -209,6 +217,7 @@ impl<'a> Planner<'a> {
                 Ok(Err(Missing::KnownTips(unbeaten))) => return Err(self.wait_for_known_tips(tip, &unbeaten)),
                 Ok(Err(Missing::Floor(gaps))) => return Err(self.wait_for_floor(tip, &heavier, &gaps)),
                 Ok(Err(Missing::Attestations)) => return Err(Halt::Refuse(UndecidedReason::Unattested)),
+                Ok(Err(Missing::Advisory(gaps))) => return Err(self.examine_advisory_tips(tip, gaps)),
                 Ok(Err(_)) => return Err(Halt::Pending),
                 Err(Halt::Pending) if is_prompt => {
                     self.screen_lighter_tips(&ranking[rank..]);

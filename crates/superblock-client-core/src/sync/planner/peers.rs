@@ -13,7 +13,7 @@ const NARROW_SAMPLE_SIZE: usize = 18;
 impl Planner<'_> {
     /// Returns whether `peer` is replaced as if it were silent, although its window may be open.
     fn is_overdue(&self, peer: PeerIndex) -> bool {
-        !self.evidence.peers()[peer.0].has_answered()
+        !self.evidence.nodes()[peer.0].has_answered()
             && self.state.list_machines(peer).any(|endpoint| self.state.get_machine(endpoint).is_overdue)
     }
 
@@ -29,7 +29,7 @@ impl Planner<'_> {
     pub(super) fn has_heard_each_peer(&self) -> bool {
         self.evidence
             .list_awaited_machines(None)
-            .all(|endpoint| self.evidence.peers()[endpoint.peer].has_answered())
+            .all(|endpoint| self.evidence.nodes()[endpoint.peer].has_answered())
     }
 
     /// Returns the prompt tip with the most claimants, if it has several. It is only a guess at the winner.
@@ -79,7 +79,7 @@ impl Planner<'_> {
     fn count_quorum_draws(&self, tip: Option<TipIndex>) -> Option<usize> {
         let (evidence, mut support) = (self.evidence, Support::default());
         let drawn_count = evidence.list_drawn_peers().count();
-        let mut peers = evidence.peers()[..drawn_count + evidence.count_widening_peers()].iter().enumerate();
+        let mut peers = evidence.nodes()[..drawn_count + evidence.count_widening_peers()].iter().enumerate();
         let last_index = peers.position(|(index, peer): (usize, &Peer)| {
             let may_support = evidence.list_peer_claims(PeerIndex(index)).any(|claim| {
                 claim.ready_request.is_some() && tip.is_none_or(|tip| evidence.is_near(tip, claim))
@@ -199,7 +199,7 @@ impl Planner<'_> {
             let mut requests =
                 state.list_machines(*peer).filter_map(|endpoint| state.get_machine(endpoint).claim_request);
             !state.is_slow(*peer)
-                && evidence.peers()[peer.0].wrong_reply.is_none()
+                && evidence.nodes()[peer.0].wrong_reply.is_none()
                 && evidence
                     .list_peer_claims(*peer)
                     .map(|claim| claim.request)

@@ -3,6 +3,8 @@
 mod availability;
 mod chain_changes;
 mod links;
+mod partitions;
+mod undrawn_machines;
 mod unheard_peers;
 
 use superblock_client_core::sync::Transport;

@@ -1,0 +1,201 @@
+//! The requests to undrawn machines about their own tips. The verifier sets their deadlines, which this module only extends.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use superblock_verifier::{AdvisoryGap, Endpoint, PeerIndex, RequestId, Round, TipIndex};
+
+use super::{
+    rounds::{count_downloads, is_redundant, select_proof_range},
+    state::{Purpose, SyncState},
+};
+use crate::{
+    requests::{BUSY_DELAY, Carrier},
+    scheduler::{Need, Priority, Scheduler},
+    sync::plan::Plan,
+};
+
+/// The most *down* peers that a sync asks, on an idle and on a loaded network. Dead ones must not hide those behind a partition.
+const IDLE_DOWN_PEER_COUNT: usize = 8;
+const LOADED_DOWN_PEER_COUNT: usize = 3;
+/// The most machines of one such peer that it asks. Two cover both address families.
+const DOWN_MACHINE_COUNT: usize = 2;
+
+/// A round with up to this many blocks, such as a screen, goes to all claimants of its tip at once.
+const SMALL_ROUND_BLOCK_COUNT: usize = 16;
+/// A request is sent again after this time, because its deadline has no room for a retransmission timeout.
+const REPEAT_DELAY: Duration = Duration::from_millis(150);
+
+#[derive(Debug, Default)]
+pub(super) struct AdvisoryRequests {
+    /// Whether a quorum has shown that the link works.
+    has_had_quorum: bool,
+    /// The link time at which each tip's first open round was opened.
+    round_times: BTreeMap<TipIndex, Duration>,
+}
+
+impl SyncState {
+    /// Selects *down* peers in the random order of the draw, because they may be the other side of a partition.
+    pub(super) fn select_down_peers(&mut self) {
+        let (evidence, is_loaded) = (self.evidence(), self.may_be_loaded());
+        let count = match is_loaded {
+            _ if self.reaches_only_websockets() => 0,
+            true => LOADED_DOWN_PEER_COUNT,
+            false => IDLE_DOWN_PEER_COUNT,
+        };
+        let peers =
+            (0..evidence.peers().len()).map(PeerIndex).filter(|peer| evidence.is_down(*peer)).take(count);
+        let machines = peers.flat_map(|peer| self.list_machines(peer).take(DOWN_MACHINE_COUNT));
+        for endpoint in Vec::from_iter(machines) {
+            self.verifier.await_advisory_claim(endpoint, is_loaded);
+            if self.table.get_machine(endpoint).greeting.is_none() {
+                self.down_machines.insert(endpoint);
+            }
+        }
+    }
+
+    /// Passes the tips of the hello replies to the verifier. An entry of an earlier call's ticket has answered without one.
+    pub(super) fn record_answering_machines(&mut self) {
+        for (endpoint, machine) in self.table.machines() {
+            if machine.stated_tip.is_some() || (machine.greeting.is_some() && machine.answered_at.is_some()) {
+                self.verifier.record_answering_machine(*endpoint, machine.stated_tip);
+            }
+        }
+    }
+
+    fn list_advisory_requests(&self) -> impl Iterator<Item = (RequestId, Endpoint, Option<TipIndex>)> {
+        self.list_requests().filter_map(|(id, entry, purpose)| match purpose {
+            Purpose::Advisory { tip, .. } => Some((id, entry.endpoint, tip)),
+            _ => None,
+        })
+    }
+
+    /// Returns whether an unmarked machine without a disputed tip reports a load, so that the tickets of others may be honest.
+    fn has_load_witness(&self, plan: &Plan) -> bool {
+        let is_witness = |endpoint: &Endpoint| {
+            !self.is_marked(*endpoint)
+                && plan.advisory.gaps.iter().all(|(other, _)| other.peer != endpoint.peer)
+        };
+        self.may_be_loaded()
+            && self.table.machines().iter().any(|(endpoint, machine)| machine.is_busy && is_witness(endpoint))
+    }
+
+    /// Returns the driver's time until which the sync waits for the ticket of an undrawn machine with a heavier tip.
+    pub(super) fn find_advisory_ticket(&self, plan: &Plan) -> Option<Duration> {
+        let gaps = plan.advisory.gaps.iter().filter(|(_, gap)| matches!(gap, AdvisoryGap::Heavier(_)));
+        let due_times =
+            gaps.map(|(endpoint, _)| self.table.get_machine(*endpoint).get_due_time(self.clock().elapsed()));
+        due_times.min()?.filter(|_| self.has_load_witness(plan))
+    }
+}
+
+impl AdvisoryRequests {
+    /// Opens, sends and cancels the requests that `plan` needs.
+    pub(super) fn send_requests(&mut self, state: &mut SyncState, scheduler: &mut Scheduler, plan: &Plan) {
+        let gaps = &plan.advisory.gaps;
+        let claim_gaps =
+            gaps.iter().filter(|(_, gap)| *gap == AdvisoryGap::Claim).map(|(endpoint, _)| *endpoint);
+        let unheard = BTreeSet::from_iter(state.evidence().list_unheard_machines().chain(claim_gaps));
+        let timeout = state.verifier.get_advisory_timeout();
+        // An outage that has delayed the quorum may have hidden these answers too, so they get a new request.
+        let is_first_quorum = state.has_quorum() && !std::mem::replace(&mut self.has_had_quorum, true);
+        state.cancel_requests(|state, id, purpose| {
+            let Purpose::Advisory { tip, .. } = purpose else {
+                return false;
+            };
+            let is_outdated =
+                is_first_quorum && state.table.entries()[&id].pending_since + timeout <= state.now();
+            is_outdated
+                || !state.verifier.is_advisory_request(id)
+                || tip.is_some_and(|tip| is_redundant(state, id, tip))
+        });
+        for endpoint in unheard {
+            if state.list_advisory_requests().all(|(_, other, _)| other != endpoint) {
+                state.open_advisory_claim_request(endpoint);
+            }
+        }
+        self.round_times
+            .retain(|tip, _| state.list_advisory_requests().any(|(.., other)| other == Some(*tip)));
+        for &(endpoint, gap) in gaps {
+            if let AdvisoryGap::Heavier(tip) | AdvisoryGap::Lighter(tip) = gap {
+                self.open_round(state, scheduler, plan, endpoint, tip);
+            }
+        }
+        for (id, endpoint, tip) in Vec::from_iter(state.list_advisory_requests()) {
+            let extension = compute_extension(state, plan, id);
+            state.verifier.extend_advisory_deadline(endpoint, extension);
+            let is_down = tip.is_none() && state.down_machines.contains(&endpoint);
+            let priority = match state.may_be_loaded() {
+                _ if is_down => Priority::Once,
+                true => Priority::Normal,
+                false => Priority::Timed,
+            };
+            scheduler.serve_requests(state, Need::new(&[id], priority));
+            let entry = &state.table.entries()[&id];
+            if entry.flight_count == 1
+                && entry.progress_at.is_none()
+                && !state.may_be_loaded()
+                && scheduler.is_due(state.verifier.timeouts(), entry.flight_at + REPEAT_DELAY)
+            {
+                state.table.send(&mut state.verifier, id, Carrier::Datagram);
+            }
+        }
+    }
+
+    /// Each answer costs headers. So a round goes to one claimant of `tip`, and to the others only if it is small or late.
+    fn open_round(
+        &mut self,
+        state: &mut SyncState,
+        scheduler: &mut Scheduler,
+        plan: &Plan,
+        endpoint: Endpoint,
+        tip: TipIndex,
+    ) {
+        let Some(query) = plan.advisory.queries.get(&tip) else { return };
+        let is_small = query.extent.is_none()
+            && state.evidence().get_tip(tip).unanswered_points().len() + query.round.heights.len()
+                <= SMALL_ROUND_BLOCK_COUNT;
+        let hedge_time =
+            self.round_times.get(&tip).map(|time| *time + state.verifier.get_advisory_timeout() / 2);
+        if state.list_advisory_requests().any(|(_, other, _)| other == endpoint)
+            || hedge_time.is_some_and(|time| !is_small && !scheduler.is_due(state.verifier.timeouts(), time))
+        {
+            return;
+        }
+        let select_range =
+            |extent| select_proof_range(state.evidence(), tip, extent, count_downloads(state, endpoint, tip));
+        let (proof, update) = query.extent.map(select_range).unzip();
+        let round = Round { proof, ..query.round.clone() };
+        if state.open_advisory_round(endpoint, tip, &round, query.extent, update.flatten()).is_some() {
+            self.round_times.entry(tip).or_insert(state.now());
+        }
+    }
+}
+
+/// Returns the time that the machine of the request `id` gets beyond the verifier's deadline.
+fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration {
+    let (entry, policy) = (&state.table.entries()[&id], state.evidence().policy());
+    let (endpoint, machine) = (entry.endpoint, state.table.get_machine(entry.endpoint));
+    // The rest of a partial answer takes another round trip.
+    let timeout_count = u32::from(entry.progress_at.is_some())
+        .max(2 * u32::from(state.get_machine(endpoint).has_local_delay && machine.answered_at.is_none()));
+    let gap = plan.advisory.gaps.iter().find(|(other, _)| *other == endpoint).map(|(_, gap)| *gap);
+    state.verifier.get_advisory_timeout() * timeout_count
+        + match gap {
+            // Under load, the other side of a partition cannot be told from a staller, and a refusal is the safe result.
+            Some(AdvisoryGap::Heavier(_)) if machine.wait_count > 0 && state.has_load_witness(plan) => {
+                state.options.deadline
+            }
+            Some(AdvisoryGap::Heavier(tip)) if plan.advisory.screened_tips.contains(&tip) => {
+                policy.request_timeout
+            }
+            Some(AdvisoryGap::Heavier(_) | AdvisoryGap::Claim)
+                if machine.is_busy && (machine.greeting.is_some() || state.has_load_witness(plan)) =>
+            {
+                BUSY_DELAY
+            }
+            _ => Duration::ZERO,
+        }
+}

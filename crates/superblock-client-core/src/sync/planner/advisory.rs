@@ -1,0 +1,115 @@
+//! What to ask about the tips of undrawn machines, once a tip has met all other conditions.
+//!
+//! A heavier one is promoted only after it has shown its real work, so that only an attacker with about the honest hash power can
+//! cause a refusal. It answers each stage before the next one costs the honest nodes or the header budget more.
+
+use std::{cmp::Reverse, collections::BTreeSet};
+
+use superblock_chain::Work;
+use superblock_verifier::{AdvisoryGap, Endpoint, TipIndex};
+
+use super::{
+    Halt, Planner, Step, dispute::CLOSE_RACE_SAMPLE_COUNT, fork_search::EXPENSIVE_RATIO, wait_until,
+};
+use crate::sync::{dispatch::Service, plan::ProofExtent};
+
+impl Planner<'_> {
+    /// Requests what closes the `gaps` of `winner`. A heavier tip may replace the winner, so the lighter ones wait for it.
+    pub(super) fn examine_advisory_tips(
+        &mut self,
+        winner: TipIndex,
+        gaps: Vec<(Endpoint, AdvisoryGap)>,
+    ) -> Halt {
+        let (mut heavier, mut lighter) = (BTreeSet::new(), BTreeSet::new());
+        for (_, gap) in &gaps {
+            match *gap {
+                AdvisoryGap::Claim => {}
+                AdvisoryGap::Heavier(tip) => _ = heavier.insert((Reverse(self.get_work(tip)), tip)),
+                AdvisoryGap::Lighter(tip) => _ = lighter.insert(tip),
+            }
+        }
+        let tips = Vec::from_iter(heavier.iter().map(|(_, tip)| *tip).chain(lighter.iter().copied()));
+        self.services.extend(tips.iter().map(|tip| (*tip, Service::Prompt)));
+        for (_, tip) in heavier {
+            if self.screen_heavier_tip(winner, tip).is_ok() {
+                self.plan.advisory.screened_tips.push(tip);
+            }
+        }
+        // The tips of one side of a partition differ by a few blocks, and the budget has no room to prove each.
+        if let Some(&tip) = self.plan.advisory.screened_tips.first() {
+            self.plan.advisory.promoted_tip = self.prove_heavier_tip(winner, tip).ok().map(|()| tip);
+        } else {
+            lighter.into_iter().for_each(|tip| _ = self.audit_against_lighter_tip(winner, tip));
+        }
+        let queries = tips.into_iter().filter_map(|tip| self.plan.queries.remove_entry(&tip));
+        (self.plan.advisory.queries, self.plan.advisory.gaps) = (queries.collect(), gaps);
+        Halt::Pending
+    }
+
+    /// Starts the first requests about the advisory tips that are far from the attested or the expected one, so that a staller's
+    /// deadline runs beside the rest of the sync. They cost the honest nodes nothing.
+    pub(super) fn start_advisory_checks(&mut self) {
+        let evidence = self.evidence;
+        let leader = self
+            .expected_winner
+            .filter(|_| evidence.check_quorum().is_ok())
+            .map(|tip| evidence.get_tip(tip).header());
+        let Some(header) = leader.or(evidence.find_attested_header()) else { return };
+        for (endpoint, gap) in evidence.list_probable_gaps(header) {
+            if let AdvisoryGap::Heavier(tip) = gap {
+                if self.ranking.contains(&tip) {
+                    continue;
+                }
+                self.start_advisory_screen(tip, header.work);
+                self.plan.advisory.queries.extend(self.plan.queries.remove_entry(&tip));
+            }
+            self.plan.advisory.gaps.push((endpoint, gap));
+        }
+    }
+
+    fn start_advisory_screen(&mut self, tip: TipIndex, rival_work: Work) {
+        self.services.insert(tip, Service::Prompt);
+        self.get_query(tip);
+        self.start_screen(tip, rival_work);
+    }
+
+    /// The fork is located relative to the blocks of `winner`, because a forger chooses the number of its own.
+    fn screen_heavier_tip(&mut self, winner: TipIndex, tip: TipIndex) -> Step<()> {
+        self.start_advisory_screen(tip, self.get_work(winner));
+        wait_until(!self.is_queried(tip))?;
+        let fork = self.search_fork(winner, tip);
+        wait_until(fork.is_bracketed())?;
+        let has_passed = self.require_screen(tip, &fork.start);
+        wait_until(has_passed && fork.is_located() && fork.start.height == fork.common_height)
+    }
+
+    /// Continues once `tip` has answered as many samples as either side of a close race, and needs its machine for no proof.
+    fn prove_heavier_tip(&mut self, winner: TipIndex, tip: TipIndex) -> Step<()> {
+        let evidence = self.evidence;
+        let start = evidence.locate_fork(winner, tip).start;
+        wait_until(
+            self.require_block(tip, start.height)
+                & self.require_samples(tip, &start, CLOSE_RACE_SAMPLE_COUNT),
+        )?;
+        let (lacks_proof, needs_ancestry) =
+            (evidence.get_tip(tip).proof().is_none(), evidence.lacks_ancestry(tip));
+        let query = self.get_query(tip);
+        (query.extent, query.round.needs_ancestry) =
+            (lacks_proof.then_some(ProofExtent::Whole), needs_ancestry);
+        wait_until(!lacks_proof && !needs_ancestry)
+    }
+
+    fn audit_against_lighter_tip(&mut self, winner: TipIndex, tip: TipIndex) -> Step<()> {
+        let evidence = self.evidence;
+        wait_until(!self.request_anchor(winner, tip))?;
+        let fork = self.search_fork(winner, tip);
+        wait_until(
+            fork.is_bracketed() && (fork.ratio <= EXPENSIVE_RATIO || self.require_screen(tip, &fork.start)),
+        )?;
+        wait_until(fork.is_located())?;
+        let proof = evidence.get_tip(winner).proof().expect("the winner has met all other conditions");
+        let requirement = evidence.find_advisory_requirement(winner, tip);
+        let gap = requirement.and_then(|requirement| evidence.find_audit_gap(winner, proof, &requirement));
+        wait_until(self.request_gap(winner, gap.unwrap_or_default()))
+    }
+}

@@ -1,0 +1,215 @@
+//! Partitions between honest nodes, with each position of the monitors and the entries. The client reaches both sides.
+
+use std::{sync::Arc, time::Duration};
+
+use superblock_client_core::sync::Transport;
+use superblock_proof::Prover;
+use superblock_responder::AdmissionStage;
+use superblock_simulator::{SimulatedMonitor, SimulatedPeer, SyncSetup};
+use superblock_testkit::{
+    adversary::RelayFault,
+    chains::{build_branch, build_stored_chain},
+};
+
+use super::{LIST_LENGTH, set_up_clients};
+use crate::{
+    entries::{FIREWALLS, add_firewall},
+    fixture::*,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Load {
+    Idle,
+    /// Each node says that it is busy, and admits at once.
+    Busy,
+    /// The same, but the heavier side admits only from this second on.
+    Queued(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Side {
+    Heavier,
+    Lighter,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Partition {
+    /// The last peers of the draw's order, so that no draw of 8 has one.
+    heavier_peer_count: usize,
+    /// Of three, or `None` for a list without monitors.
+    heavier_monitor_count: Option<usize>,
+    entry: Option<Side>,
+    load: Load,
+}
+
+fn build_node(prover: &Arc<Prover>, side: Side, load: Load) -> SimulatedPeer {
+    let node = match (load, side) {
+        (Load::Idle, _) => SimulatedPeer::from_prover(prover),
+        (Load::Queued(seconds), Side::Heavier) => {
+            SimulatedPeer::from_queue(prover, move |now, _: AdmissionStage| {
+                Duration::from_secs(seconds).saturating_sub(now)
+            })
+        }
+        _ => SimulatedPeer::from_queue(prover, |_, _| Duration::ZERO),
+    };
+    SimulatedPeer { relay_fault: RelayFault::OmitOtherTips, ..node }
+}
+
+impl Partition {
+    /// Each monitor marks the peers of the other side as down.
+    fn set_up_syncs(self, heavier: &Arc<Prover>, lighter: &Arc<Prover>) -> Vec<SyncSetup> {
+        let select_prover = |side| if side == Side::Heavier { heavier } else { lighter };
+        let create_node = |side| build_node(select_prover(side), side, self.load);
+        let lighter_count = LIST_LENGTH - self.heavier_peer_count;
+        let peers = [
+            vec![create_node(Side::Lighter); lighter_count],
+            vec![create_node(Side::Heavier); self.heavier_peer_count],
+        ];
+        let create_monitor = |is_heavier| match is_heavier {
+            true => SimulatedMonitor {
+                down_keys: (0..lighter_count).collect(),
+                ..SimulatedMonitor::from_prover(heavier)
+            },
+            false => SimulatedMonitor {
+                down_keys: (lighter_count..LIST_LENGTH).collect(),
+                ..SimulatedMonitor::from_prover(lighter)
+            },
+        };
+        let monitors =
+            self.heavier_monitor_count.into_iter().flat_map(|count| (0..3).map(move |index| index < count));
+        let (monitors, entries) =
+            (Vec::from_iter(monitors.map(create_monitor)), Vec::from_iter(self.entry.map(create_node)));
+        let setups = set_up_clients(&peers.concat()).into_iter().zip(0..);
+        setups
+            .map(|(setup, seed)| SyncSetup {
+                monitors: monitors.clone(),
+                entries: entries.clone(),
+                seed,
+                ..setup
+            })
+            .collect()
+    }
+}
+
+/// Without monitors, only an entry can lead a draw to the heavier side.
+fn list_partitions(load: Load) -> Vec<Partition> {
+    let mut partitions = Vec::new();
+    for heavier_peer_count in [2, 9] {
+        for heavier_monitor_count in [None, Some(0), Some(1), Some(2), Some(3)] {
+            for entry in [Some(Side::Heavier), Some(Side::Lighter), None] {
+                if heavier_monitor_count.is_some() || entry == Some(Side::Heavier) {
+                    partitions.push(Partition { heavier_peer_count, heavier_monitor_count, entry, load });
+                }
+            }
+        }
+    }
+    partitions
+}
+
+/// Asserts that each sync adopts `heavier`, or else refuses if that `is_refusal_expected`.
+#[track_caller]
+fn assert_no_lighter_tip(
+    load: Load,
+    heavier: &Arc<Prover>,
+    lighter: &Arc<Prover>,
+    is_refusal_expected: bool,
+) {
+    let mut failures = Vec::new();
+    for partition in list_partitions(load) {
+        for (index, setup) in partition.set_up_syncs(heavier, lighter).iter().enumerate() {
+            let record = setup.run_sync();
+            let result = record.outcome.result.map(|chain| chain.tip()).map_err(|reason| reason.get_code());
+            if result.map_or(!is_refusal_expected, |tip| tip != heavier.tip()) {
+                let result = result.map(|tip| tip.height);
+                failures
+                    .push(format!("{partition:?}, client {index}: {result:?} after {:?}", record.elapsed));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{} syncs failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn an_idle_partition_with_a_wide_ratio_gives_the_heavier_tip() {
+    assert_no_lighter_tip(Load::Idle, &HONEST, &LIGHTER, false);
+}
+
+#[test]
+fn a_busy_partition_with_a_wide_ratio_gives_the_heavier_tip() {
+    assert_no_lighter_tip(Load::Busy, &HONEST, &LIGHTER, false);
+}
+
+#[test]
+fn a_young_partition_gives_the_heavier_tip() {
+    assert_no_lighter_tip(Load::Idle, &HONEST, &build_fork(6, 5), false);
+}
+
+#[test]
+fn a_side_without_a_miner_gives_no_stale_tip() {
+    assert_no_lighter_tip(Load::Idle, &HONEST, &build_fork(50, 0), false);
+}
+
+#[test]
+fn a_close_partition_gives_no_lighter_tip() {
+    for load in [Load::Idle, Load::Busy] {
+        assert_no_lighter_tip(load, &HONEST, &build_fork(1000, 950), true);
+    }
+}
+
+#[test]
+fn a_queue_at_the_heavier_side_gives_no_lighter_tip() {
+    for seconds in [5, 600] {
+        assert_no_lighter_tip(Load::Queued(seconds), &HONEST, &LIGHTER, true);
+    }
+}
+
+#[test]
+fn a_websocket_entry_on_the_heavier_side_gives_no_lighter_tip() {
+    let partitions = [Load::Idle, Load::Busy].into_iter().flat_map(list_partitions);
+    for partition in partitions.filter(|partition| partition.entry == Some(Side::Heavier)) {
+        for (firewall, mut setup) in FIREWALLS.into_iter().zip(partition.set_up_syncs(&HONEST, &LIGHTER)) {
+            // Only the peer protocol is cut, so the entry relays the claims of the lighter side.
+            setup.entries[0].relay_fault = RelayFault::None;
+            if let Ok(chain) = add_firewall(setup, firewall).run_sync().outcome.result {
+                assert_eq!(chain.tip(), HONEST.tip(), "{partition:?}, {firewall:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_client_with_the_lighter_sides_chain_follows_the_heavier_side() {
+    let stored = build_stored_chain(&build_branch(&LIGHTER, LIGHTER.tip().height - 3, 0, 0));
+    for entry in [Side::Heavier, Side::Lighter] {
+        let partition = Partition {
+            heavier_peer_count: 2,
+            heavier_monitor_count: Some(0),
+            entry: Some(entry),
+            load: Load::Idle,
+        };
+        for setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+            assert_adopts_honest_tip(&SyncSetup { stored: Some(stored.clone()), ..setup }.run_sync());
+        }
+    }
+}
+
+#[test]
+fn dead_peers_distance_and_a_missing_signing_key_do_not_hide_the_heavier_side() {
+    let partition = Partition {
+        heavier_peer_count: 7,
+        heavier_monitor_count: Some(0),
+        entry: Some(Side::Lighter),
+        load: Load::Idle,
+    };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+        setup.peers[LIST_LENGTH - 7..LIST_LENGTH - 1].fill(SimulatedPeer::new_silent());
+        setup.peers[LIST_LENGTH - 1].round_trip =
+            to_duration(if setup.options.transport == Transport::Datagrams { 300 } else { 150 });
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+    let partition = Partition { heavier_peer_count: 0, entry: Some(Side::Heavier), ..partition };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+        setup.entries[0].is_signing_key_known = false;
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+}

@@ -1,0 +1,122 @@
+//! Entries and *down* peers whose keys are not drawn: what an honest one protects, and what a hostile one costs.
+
+use std::time::Duration;
+
+use superblock_simulator::{SimulatedMonitor, SimulatedPeer, SyncSetup};
+use superblock_testkit::{
+    adversary::{Adversary, AdversaryOptions, Fault, Strategy},
+    chains::{build_branch, build_false_claim},
+};
+use superblock_wire::datagram::DatagramRequest;
+
+use super::{LIST_LENGTH, fill_list, set_up_clients};
+use crate::fixture::*;
+
+const HOSTILE_COUNT: usize = 7;
+
+fn list_hostile_nodes() -> Vec<(String, SimulatedPeer)> {
+    let cases = Strategy::ALL
+        .iter()
+        .flat_map(|strategy| strategy.list_faults().iter().map(|fault| (*strategy, *fault)));
+    let adversaries = cases.zip(0..).map(|((strategy, fault), seed)| {
+        let options = AdversaryOptions {
+            fault: Some(fault),
+            fork_depth: 1000,
+            ..AdversaryOptions::new(strategy, seed)
+        };
+        let adversary = Adversary::build(options, HONEST.view().clone()).unwrap();
+        (format!("{strategy} {}", adversary.variant()), SimulatedPeer::from_adversary(&adversary))
+    });
+    let (heavier, close) = (build_false_claim(&HONEST, 1000, 2.0), build_fork(1000, 950));
+    let others = [
+        ("staller", stop_after_claim(&heavier)),
+        ("flooding staller", stop_after_claim(&heavier).add_flood(200)),
+        ("tickets", SimulatedPeer::from_queue(&heavier, |_, _| Duration::from_secs(20))),
+        ("close race", SimulatedPeer::from_prover(&close)),
+        (
+            "dripping close race",
+            SimulatedPeer { response_delay: to_duration(280), ..SimulatedPeer::from_prover(&close) },
+        ),
+        ("unready", SimulatedPeer::from_syncing_prover(&build_fork(500, 0))),
+    ];
+    adversaries.chain(others.map(|(name, node)| (name.to_owned(), node))).collect()
+}
+
+#[track_caller]
+fn assert_no_veto(limit_milliseconds: u64, add_node: impl Fn(&mut SyncSetup, &SimulatedPeer)) {
+    let mut failures = Vec::new();
+    for (name, node) in list_hostile_nodes() {
+        for (index, mut setup) in set_up_clients(&fill_list(&[])).into_iter().enumerate() {
+            add_node(&mut setup, &node);
+            let record = setup.run_sync();
+            let (result, header_count) =
+                (record.outcome.result.map(|chain| chain.tip()), record.outcome.header_count);
+            if result != Ok(HONEST.tip())
+                || record.elapsed > to_duration(limit_milliseconds)
+                || header_count > 650
+            {
+                let result = result.map(|tip| tip.height);
+                failures.push(format!(
+                    "{name}, client {index}: {result:?} after {:?}, {header_count} headers",
+                    record.elapsed
+                ));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{} syncs failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+#[test]
+fn hostile_down_peers_have_no_veto_and_cost_little_time() {
+    assert_no_veto(3000, |setup, node| {
+        setup.entries = list_peers(&HONEST, 1);
+        setup.peers[..HOSTILE_COUNT].fill(node.clone());
+        setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys = (0..HOSTILE_COUNT).collect());
+    });
+}
+
+#[test]
+fn a_hostile_entry_has_no_veto_and_costs_little_time() {
+    assert_no_veto(5000, |setup, node| setup.entries = vec![node.clone()]);
+}
+
+/// The forger claims more work than the honest chain has, and the monitors attest that.
+#[test]
+fn an_honest_entry_or_down_peer_exposes_inflated_work() {
+    let adversary = build_adversary(Strategy::InflatedWork, Fault::None, 0);
+    let forger = SimulatedPeer::from_adversary(&adversary);
+    for mut setup in set_up_clients(&vec![forger.clone(); LIST_LENGTH]) {
+        let monitor = SimulatedMonitor {
+            down_keys: vec![0],
+            is_compromised: true,
+            ..SimulatedMonitor::new(forger.clone())
+        };
+        setup.monitors.fill(monitor);
+        let mut with_entry = setup.clone();
+        (with_entry.entries, setup.peers[0]) = (list_peers(&HONEST, 1), SimulatedPeer::from_prover(&HONEST));
+        for setup in [with_entry, setup] {
+            let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+            assert!(result.is_err() || result == Ok(HONEST.tip()), "{result:?}");
+        }
+    }
+}
+
+#[test]
+fn an_entry_up_to_k_blocks_behind_is_not_asked_for_its_claim() {
+    for depth in [0, 1, 32] {
+        let entry = SimulatedPeer::from_tip_change(
+            &build_branch(&HONEST, HONEST_HEIGHT - depth, 0, 0),
+            to_duration(100),
+            &HONEST,
+        );
+        for setup in set_up_clients(&fill_list(&[])) {
+            let record = SyncSetup { entries: vec![entry.clone()], ..setup }.run_sync();
+            assert_adopts_honest_tip(&record);
+            let entry = &record.entries[0];
+            assert!(entry.claims.is_empty(), "depth {depth}");
+            assert!(
+                !entry.datagrams.iter().any(|(_, request)| matches!(request, DatagramRequest::Claim { .. }))
+            );
+        }
+    }
+}
