@@ -20,6 +20,8 @@ between the phases, so the commands raise their soft limit of descriptors. The c
 - **The directory's group is not the user's.** The manual's `install -d -o superblock` leaves root's group, so the groups come from the user's account.
 - **The owner may not reach its own directory**, as below Docker's volumes. The command then uses the descriptor's path in `/proc`.
 - **The operator's own paths can be the user's too**: `--key-file /var/lib/superblock/node.key`, or an output directory below the data directory. Those are used as the owner.
+- **Root's backup can be in a directory that an administrator created.** That user cannot read its key, so `verify-store` and `restore` read a source as root if its `node.key` is private to root
+  and has no other name. They still copy no link, and use no recorded path.
 - **A volume can belong to root and be writable for the node's group.** The owner is then that of its entries.
 
 ## Costs and limits

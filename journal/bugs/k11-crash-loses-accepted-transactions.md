@@ -7,8 +7,9 @@ Found by a model that read the journal of release 0.5.0 and wrote none of the co
 **Cause.** Only a clean stop saved the pool.
 
 **Fix.** [A journal](../pool-journal.md) has each of them before its reply, its reorg or the removal of its file. A node whose directory another has taken leaves its journal in the old one.
+A downgraded node of 0.4.0 renamed the pool to `*.corrupt`. `restore`, the downgrade's first step, now rewrites it in the old format, whose network the cached proof names.
 
-**Tests.** `accepted_transactions_survive_each_kill`, `journal_keeps_each_pending_local_transaction_and_stays_short`, `journal_has_no_refused_transaction_and_survives_an_incomplete_write`,
+**Tests.** `accepted_transactions_survive_each_kill`, `restore_leaves_the_queued_transactions_in_the_format_of_release_0_4_0`, `journal_keeps_each_pending_local_transaction_and_stays_short`, `journal_has_no_refused_transaction_and_survives_an_incomplete_write`,
 `recovered_transactions_survive_a_crash_from_before_their_reorg_and_after_their_overflow_file`.
 
 **Cost.** One flush for each `POST`, and a second copy of those transactions on the disk.

@@ -19,7 +19,10 @@ use nix::unistd::{getgrouplist, getgroups, setgroups};
 
 #[cfg(target_vendor = "apple")]
 use self::unsupported::{getgrouplist, getgroups, setgroups};
-use crate::file_copies::{describe_failure, open_directory, open_entry};
+use crate::{
+    commands::DEFAULT_KEY_FILE_NAME,
+    file_copies::{describe_failure, open_directory, open_entry},
+};
 
 /// `nix` has no supplementary groups on this system, so a command must run as the directory's owner.
 #[cfg(target_vendor = "apple")]
@@ -101,6 +104,18 @@ impl OwnedDirectory {
             }
         }
         Ok(directory)
+    }
+
+    /// Like [`Self::open`], for a command that copies no link and reads no path that a file names. A backup that root has written
+    /// into another user's directory is root's: that user can neither read its key, nor create such a file.
+    pub fn open_backup(path: &Path) -> anyhow::Result<Self> {
+        let is_private_to_root = |key: fs::Metadata| {
+            key.is_file() && key.uid() == 0 && key.nlink() == 1 && key.mode() & 0o077 == 0
+        };
+        match path.join(DEFAULT_KEY_FILE_NAME).symlink_metadata().is_ok_and(is_private_to_root) {
+            true => Ok(Self { path: path.to_owned(), owner: None }),
+            false => Self::open(path),
+        }
     }
 
     /// Like [`Self::open`], but creates a missing directory, and fails unless its owner will own the new files.

@@ -47,7 +47,7 @@ pub use node::{Node, NodeError};
 pub use peer_list::{
     AdoptListError, PEER_LIST_FILE_NAMES, PeerListStore, format_list_copies, rank_list_copy,
 };
-pub use pool::SubmitError;
+pub use pool::{SubmitError, prepare_pool_for_downgrade};
 pub use proof_cache::find_previous_network;
 pub use readiness::{Problem, ProblemSet, READINESS_LEASE, RESTORE_MARKER_NAME};
 pub use snapshot::Snapshot;

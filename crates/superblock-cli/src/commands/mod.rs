@@ -18,7 +18,9 @@ mod test_tools;
 mod verify;
 mod verify_store;
 
-pub use self::node::identity::{IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, PUBLIC_KEYS_FILE_NAME};
+pub use self::node::identity::{
+    DEFAULT_KEY_FILE_NAME, IDENTITY_FILE_NAME, KEY_PATH_FILE_NAME, PUBLIC_KEYS_FILE_NAME,
+};
 use crate::output::{ExitStatus, Output};
 
 #[derive(clap::Subcommand)]

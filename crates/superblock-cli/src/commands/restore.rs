@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use serde_json::json;
 use superblock_chain::ChainView;
 use superblock_net::{FileAccess, MAXIMUM_TEXT_BYTES, create_atomically, read_opened_file};
-use superblock_node::{RESTORE_MARKER_NAME, format_list_copies};
+use superblock_node::{RESTORE_MARKER_NAME, format_list_copies, prepare_pool_for_downgrade};
 use superblock_store::{
     DirectoryLock, LOCK_FILE_NAME, LOG_FILE_NAME, LOG_LENGTH_FILE_NAME, SegmentReader, StoreError, StoreView,
     run_on_all_cores,
@@ -224,8 +224,9 @@ fn describe_key(arguments: &Arguments, directory: &Path, key_file: Option<&KeyFi
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (start, Arguments { backup_directory, data_directory, key_file }) = (Instant::now(), &arguments);
     let describe_backup = || format!("cannot restore {}", backup_directory.display());
-    let backup =
-        OwnedDirectory::open(backup_directory)?.run_as_owner(Backup::open).with_context(describe_backup)?;
+    let backup = OwnedDirectory::open_backup(backup_directory)?
+        .run_as_owner(Backup::open)
+        .with_context(describe_backup)?;
     ensure!(
         data_directory.canonicalize().ok() != Some(backup_directory.canonicalize()?),
         "--backup-directory and --data-directory are both {}",
@@ -255,6 +256,11 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     }
     let (old_name, has_old_key, key_text) = directory.run_as_owner(|path| {
         let old_name = staging.install_files(path, &staged_names, &backup.segment_names, &lock)?;
+        if let Err(error) =
+            prepare_pool_for_downgrade(lock.to_directory(), backup.view.consensus().genesis().hash)
+        {
+            tracing::warn!(%error, "release 0.4.0 cannot read the queued transactions");
+        }
         let has_old_key = old_name.iter().any(|name| path.join(name).join(DEFAULT_KEY_FILE_NAME).exists());
         Ok((old_name, has_old_key, describe_key(&arguments, path, backup.key_file.as_ref())))
     })?;

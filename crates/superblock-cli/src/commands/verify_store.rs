@@ -110,7 +110,7 @@ pub(super) fn verify_directory(
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let start = Instant::now();
     let network = arguments.network.as_deref().map(NetworkFile::load).transpose()?;
-    let directory = OwnedDirectory::open(&arguments.data_directory)?;
+    let directory = OwnedDirectory::open_backup(&arguments.data_directory)?;
     let key_file = arguments.key_file.as_deref().map(|path| (path, KeyFile::load_argument(path, &directory)));
     let (findings, view) = directory.run_as_owner(|path| {
         let view = match &network {

@@ -8,9 +8,10 @@ use std::{
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use superblock_chain::{Hash, Transaction, payload::compute_root};
 use superblock_net::StoredFile;
 use superblock_node::NodeEvent;
-use superblock_wire::NetworkFile;
+use superblock_wire::{NetworkFile, decode};
 
 use crate::support::{
     Process, Workspace, fetch_body, fetch_status, fetch_tip, has_metric, read_metric, wait_until,
@@ -226,6 +227,23 @@ fn accepted_transactions_survive_each_kill() {
     assert_saved_transaction_count(&workspace, "history", 15);
     assert!(!workspace.get_path("history/pool.journal").exists());
     assert_saved_transaction_count(&workspace, "history", 15);
+}
+
+#[test]
+fn restore_leaves_the_queued_transactions_in_the_format_of_release_0_4_0() {
+    let workspace = create_workspace();
+    workspace.run_command("backup --data-directory history --output-directory backup", 0);
+    for (indexes, signal) in [(0..5, Signal::TERM), (5..8, Signal::KILL)] {
+        let (mut process, node) = start_node(&workspace, "history");
+        post_payments(&node, indexes);
+        process.stop_with_signal(signal);
+    }
+    workspace.run_command("restore --backup-directory backup --data-directory history", 0);
+    for (name, expected_count) in [("history/pool.transactions", 5), ("history/0-3.overflow", 3)] {
+        let (root, transactions): (Hash, Vec<Transaction>) = decode(&workspace.read_file(name)).unwrap();
+        assert_eq!((root, transactions.len()), (compute_root(&transactions), expected_count));
+    }
+    assert_saved_transaction_count(&workspace, "history", 8);
 }
 
 #[test]

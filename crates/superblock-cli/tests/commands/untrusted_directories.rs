@@ -58,7 +58,14 @@ fn no_symbolic_link_is_copied() {
 fn no_command_waits_for_a_fifo() {
     let names =
         ["node.notes", "node.key", "node.identity", "node.key-path", "peer-list.toml", "manifest.json"];
-    for name in names.into_iter().chain(["chain.log", "chain.lock", "chain.log.length"]) {
+    for name in names.into_iter().chain([
+        "chain.log",
+        "chain.lock",
+        "chain.log.length",
+        "proof.cache",
+        "pool.journal",
+        "0-1.overflow",
+    ]) {
         let workspace = create_workspace();
         workspace.run_command(BACKUP_COMMAND, 0);
         let path = workspace.get_path("data").join(name);
@@ -183,6 +190,17 @@ fn restored_files_get_the_owner_and_group_of_a_directory_below_a_private_one() {
     for name in read_tree(&workspace.get_path("restored")).keys() {
         assert_eq!(get_owner(&workspace, Path::new("restored").join(name)), (SERVICE_ID, SERVICE_ID));
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn root_restores_its_backup_in_a_directory_with_another_owner_and_group() {
+    let workspace = create_workspace();
+    fs::create_dir(workspace.get_path("backup")).unwrap();
+    give_to_service_user(&workspace, "backup");
+    workspace.run_command(BACKUP_COMMAND, 0);
+    workspace.run_command("verify-store --data-directory backup", 0);
+    workspace.run_command(RESTORE_COMMAND, 0);
 }
 
 #[cfg(target_os = "linux")]

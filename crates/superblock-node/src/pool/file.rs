@@ -19,6 +19,27 @@ use super::{
 
 const FILE_NAME: &str = "pool.transactions";
 
+/// Rewrites the queued transactions of the network with `genesis_hash` in `directory`, so that every release reads them. The next
+/// start of this release names their network again.
+pub fn prepare_pool_for_downgrade(directory: DataDirectory, genesis_hash: Hash) -> Result<(), FileError> {
+    let file = PoolFile::new(directory, genesis_hash);
+    let is_own = |name: &str| file.0.read_genesis_hash(name).is_ok_and(|hash| hash == Some(genesis_hash));
+    if is_own(journal::FILE_NAME) {
+        let mut files = OverflowFiles::open(file.0.clone())?;
+        for batch in split_batches(file.0.load_file(journal::FILE_NAME)?.transactions.into_iter()) {
+            file.0.write_file(&files.allocate_name(batch.len()), &batch)?;
+        }
+        Journal::new(file.0.clone(), Vec::new()).remove_file();
+    }
+    for name in file.list_names()?.iter().filter(|name| is_own(name)) {
+        let transactions = file.0.load_file(name)?.transactions;
+        if !transactions.is_empty() {
+            file.0.write_unnamed_file(name, &transactions)?;
+        }
+    }
+    Ok(())
+}
+
 /// The file holds the transactions by ascending rank. That order keeps a flood behind other transactions, without a record
 /// of who sent them.
 pub(crate) struct PoolFile(PoolDirectory);
@@ -30,8 +51,12 @@ impl PoolFile {
 
     /// Records this network in the files of a release before 0.5, which name none.
     pub fn name_network(&self) -> Result<(), FileError> {
-        self.0.name_network(FILE_NAME)?;
-        OverflowFiles::name_network(&self.0)
+        self.list_names()?.iter().try_for_each(|name| self.0.name_network(name))
+    }
+
+    /// Returns the names of the saved pool and the overflow files.
+    fn list_names(&self) -> Result<Vec<String>, FileError> {
+        Ok([vec![FILE_NAME.to_owned()], OverflowFiles::list_names(&self.0)?].concat())
     }
 
     /// Closes `pool` to new transactions. Replaces the file, or removes it if the pool is empty.

@@ -6,14 +6,13 @@
 
 use std::{
     error::Error,
-    fs::File,
     io::{self, Read},
     path::PathBuf,
 };
 
 use superblock_chain::{Hash, Transaction, payload};
-use superblock_net::{FileAccess, read_bounded_file};
-use superblock_store::DataDirectory;
+use superblock_net::{FileAccess, read_opened_file};
+use superblock_store::{DataDirectory, open_regular_file};
 use superblock_wire::{FileError, decode, encode};
 
 use super::source::TOTAL_BYTE_LIMIT;
@@ -49,14 +48,23 @@ impl PoolDirectory {
     }
 
     pub fn write_file(&self, name: &str, transactions: &[Transaction]) -> Result<(), FileError> {
-        replace_data_file(&self.directory, name, &self.encode_file(transactions), FileAccess::Private)
+        self.write_bytes(name, &self.encode_file(transactions))
+    }
+
+    /// Writes the format of the releases before 0.5, which later ones read too.
+    pub fn write_unnamed_file(&self, name: &str, transactions: &[Transaction]) -> Result<(), FileError> {
+        self.write_bytes(name, &encode_batch(transactions))
+    }
+
+    fn write_bytes(&self, name: &str, bytes: &[u8]) -> Result<(), FileError> {
+        replace_data_file(&self.directory, name, bytes, FileAccess::Private)
             .map_err(|cause| FileError::Write { path: self.get_path(name), cause })
     }
 
     /// Returns the network in the header of the file `name`.
     pub fn read_genesis_hash(&self, name: &str) -> io::Result<Option<Hash>> {
         let mut header = Vec::new();
-        File::open(self.get_path(name))?.take(HEADER_LENGTH as u64).read_to_end(&mut header)?;
+        open_regular_file(&self.get_path(name))?.take(HEADER_LENGTH as u64).read_to_end(&mut header)?;
         Ok(header.strip_prefix(MAGIC).and_then(|bytes| decode(bytes).ok()))
     }
 
@@ -70,7 +78,8 @@ impl PoolDirectory {
     /// Returns the contents of the file `name`, which are empty if it is missing. It adds the network to a file of
     /// an earlier release.
     pub fn load_file(&self, name: &str) -> Result<SavedTransactions, FileError> {
-        let read_result = read_bounded_file(&self.get_path(name), MAXIMUM_FILE_LENGTH);
+        let path = self.get_path(name);
+        let read_result = read_opened_file(open_regular_file(&path), &path, MAXIMUM_FILE_LENGTH);
         let saved = self.decode_or_rename_file(name, read_result)?;
         if saved.genesis_hash.is_none()
             && !saved.transactions.is_empty()

@@ -43,6 +43,7 @@ use self::{
 };
 pub(crate) use self::{file::PoolFile, source::Origin};
 pub use self::{
+    file::prepare_pool_for_downgrade,
     rank_class::RankClass,
     short_id::{Offer, SaltedId, ShortId},
 };

@@ -61,9 +61,9 @@ fn list_keys(directory: &PoolDirectory) -> Result<BTreeSet<FileKey>, FileError> 
 }
 
 impl OverflowFiles {
-    /// Calls [`PoolDirectory::name_network`] for each file.
-    pub fn name_network(directory: &PoolDirectory) -> Result<(), FileError> {
-        list_keys(directory)?.into_iter().try_for_each(|key| directory.name_network(&format_file_name(key)))
+    /// Returns the names of the files of all networks.
+    pub fn list_names(directory: &PoolDirectory) -> Result<Vec<String>, FileError> {
+        Ok(list_keys(directory)?.into_iter().map(format_file_name).collect())
     }
 
     pub fn open(directory: PoolDirectory) -> Result<Self, FileError> {
