@@ -158,6 +158,9 @@ impl Verifier {
                 self.evidence.add_attestation(index, attestation);
             }
         }
+        if self.evidence.is_attested() {
+            self.timeouts.record_floor();
+        }
     }
 
     /// Leaves the peers that a majority of the monitors marks out of all further draws. Only the first call has an effect,

@@ -52,6 +52,8 @@ pub enum Input<'a> {
     /// `byte_count` bytes arrived on `connection`, as part of a message or not. `None` stands for a
     /// connection of another state machine on the same link.
     Bytes { connection: Option<ConnectionId>, byte_count: usize },
+    /// The device has received this many bytes that reached no socket of the call.
+    ForeignBytes(usize),
     /// `endpoint` waits for a lookup, or has got its address.
     Lookup { endpoint: Endpoint, is_pending: bool },
     /// The machine cannot be attempted, because its latest lookup has failed in any way. The driver repeats this for each

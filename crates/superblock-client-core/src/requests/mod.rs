@@ -505,6 +505,7 @@ impl RequestTable {
             Input::Bytes { connection, byte_count } => {
                 self.receive_bytes(protocol.timeouts_mut(), connection, byte_count)
             }
+            Input::ForeignBytes(count) => protocol.timeouts_mut().clock_mut().record_foreign_bytes(count),
             Input::Connected(connection) => self.record_connect(protocol.timeouts_mut(), connection),
             Input::Message(connection, message) => self.receive_message(protocol, connection, message),
             Input::Disconnect { connection, failure, .. } => {

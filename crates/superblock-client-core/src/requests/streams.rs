@@ -170,14 +170,19 @@ impl RequestTable {
         };
         entry.first_attempt_at = None;
         self.actions.push_back(Action::Close { connection: connection.id });
+        timeouts.record_closed_connect(id);
         timeouts.record_failure(id, ConnectionFailure::Reset, 0);
         true
     }
 
     /// Closes the connection of `id`, if it has one, as the client's own failure.
     pub(crate) fn close_connection(&mut self, timeouts: &mut Timeouts, id: RequestId) {
-        if let Some(connection) = self.entries.get(&id).and_then(|entry| Some(entry.connection.as_ref()?.id))
+        if let Some(&Connection { id: connection, is_connected, .. }) =
+            self.entries.get(&id).and_then(|entry| entry.connection.as_ref())
         {
+            if !is_connected {
+                timeouts.record_closed_connect(id);
+            }
             self.actions.push_back(Action::Close { connection });
             self.record_disconnect(timeouts, connection, ConnectionFailure::Local);
         }

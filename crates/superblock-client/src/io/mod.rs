@@ -18,6 +18,7 @@ mod dial;
 mod directory;
 mod driver;
 mod failures;
+mod foreign_bytes;
 mod portal_probe;
 mod proxy_probe;
 mod routes;

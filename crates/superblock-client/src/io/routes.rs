@@ -68,6 +68,11 @@ impl RouteMonitor {
         }
     }
 
+    /// Returns whether any recorded address is no loopback address.
+    pub(super) fn has_remote_address(&self) -> bool {
+        !self.addresses.is_empty()
+    }
+
     /// Returns the present route to `address`, unless that is a loopback address.
     pub(super) fn find_route(&self, address: SocketAddr) -> Option<Route> {
         (!address.ip().is_loopback())

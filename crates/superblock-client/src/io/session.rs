@@ -24,6 +24,7 @@ use super::{
     dial,
     directory::{Directory, Dispatch, LookupResult},
     failures::{AcceptedTargets, classify_error, classify_host, is_unreachable},
+    foreign_bytes::ForeignByteCounter,
     proxy_probe::ProxyMonitor,
     routes::{Route, RouteMonitor},
 };
@@ -66,6 +67,7 @@ pub struct Session {
     connection_routes: Vec<(ConnectionId, Route)>,
     pub(super) routes: RouteMonitor,
     pub(super) proxy: ProxyMonitor,
+    foreign_bytes: ForeignByteCounter,
     pub(super) accepted: AcceptedTargets,
     pub(super) events: VecDeque<Event>,
     pub(super) read_pass: ReadPass,
@@ -100,6 +102,7 @@ impl Session {
             connections: Vec::new(),
             connection_routes: Vec::new(),
             proxy: ProxyMonitor::default(),
+            foreign_bytes: ForeignByteCounter::default(),
             accepted: AcceptedTargets::default(),
             events: VecDeque::new(),
             read_pass: ReadPass::default(),
@@ -205,11 +208,24 @@ impl Session {
         self.routes.is_interrupted(self.directory.find_resolved_address(endpoint))
     }
 
+    /// The counters say nothing about a loopback path, or about one that the environment replaces.
+    fn report_foreign_bytes(&mut self) {
+        if self.environment.is_direct()
+            && self.environment.route_lookup.is_none()
+            && self.routes.has_remote_address()
+        {
+            let own_byte_count = self.datagram_byte_count + self.stream_counter.received_byte_count();
+            let byte_count = self.foreign_bytes.read_new_bytes(own_byte_count);
+            self.events.extend((byte_count > 0).then_some(Event::Other(Input::ForeignBytes(byte_count))));
+        }
+    }
+
     /// If a check is due, adds the machines that have gained a route, and returns the interrupted connections.
     pub(super) fn check_routes(&mut self) -> Vec<ConnectionId> {
         if !self.routes.start_check(self.environment.clock.get_elapsed_time()) {
             return Vec::new();
         }
+        self.report_foreign_bytes();
         self.directory.resolve_routed_addresses(&self.routes.has_route);
         for peer in self.directory.add_routed_addresses(&self.routes.has_route) {
             let count = self.directory.count_replicas(peer);

@@ -28,6 +28,8 @@ pub struct LinkClock {
     busy_duration: Duration,
     /// The part of `busy_duration` for unrequested bytes that [`Self::refund_time`] may count as idle.
     refundable_duration: Duration,
+    /// The time for which unrequested and foreign bytes may have occupied the link.
+    flood_duration: Duration,
     last_read_time: Duration,
     last_read_duration: Duration,
     read_byte_count: u32,
@@ -115,7 +117,19 @@ impl LinkClock {
 
     /// Records that the bytes of the last read answered no request.
     pub fn mark_read_unrequested(&mut self) {
-        self.refundable_duration += std::mem::take(&mut self.last_read_duration);
+        let duration = std::mem::take(&mut self.last_read_duration);
+        self.refundable_duration += duration;
+        self.flood_duration += duration;
+    }
+
+    /// Records that the device has received `byte_count` bytes that reached no socket of the call. They do not stop the clock,
+    /// because other programs can receive at any rate.
+    pub fn record_foreign_bytes(&mut self, byte_count: usize) {
+        self.flood_duration += SHORTEST_BYTE_DURATION * u32::try_from(byte_count).unwrap_or(u32::MAX);
+    }
+
+    pub(super) fn flood_duration(&self) -> Duration {
+        self.flood_duration
     }
 
     /// Returns the time for which unrequested bytes have stopped the clock, and which a prompt answer refunds.

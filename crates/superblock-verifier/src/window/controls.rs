@@ -18,11 +18,13 @@ pub enum Carrier {
     Stream,
 }
 
-/// The position and the link time of one transmission.
+/// The position of one transmission, and the readings of the clock at its time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SendStamp {
     pub(super) sequence_number: u64,
     pub(super) time: Duration,
+    pub(super) run_time: Duration,
+    pub(super) flood_duration: Duration,
 }
 
 /// The control request that one timer needs next. All times are link times.

@@ -7,13 +7,17 @@
 
 mod clock;
 mod controls;
+mod floods;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use self::controls::{ControlLimits, ControlSeries, JITTER_TOLERANCE};
 pub use self::{
     clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD},
     controls::{Carrier, DueControl, SendStamp},
+};
+use self::{
+    controls::{ControlLimits, ControlSeries, JITTER_TOLERANCE},
+    floods::FloodCheck,
 };
 
 /// The datagrams of a full attempt.
@@ -36,6 +40,10 @@ const RETRY_TOLERANCE: Duration = Duration::from_millis(250);
 
 /// An overloaded node keeps a handshake queued for longer. A proxy or a load balancer without a backend closes it sooner.
 const MINIMUM_QUEUE_DURATION: Duration = Duration::from_secs(1);
+
+fn compute_prompt_duration(round_trip: Option<Duration>) -> Duration {
+    PROMPT_ANSWER_DURATION.max(2 * round_trip.unwrap_or_default())
+}
 
 /// Why a connection has ended. None of these is authenticated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,14 +153,17 @@ struct MachineRecord {
     connected_at: Option<Duration>,
     /// Whether it has answered anything since it last refused a connect.
     has_replied: bool,
+    /// Whether the client has closed a pending connect, whose SYN-ACK it then cannot see.
+    has_closed_connect: bool,
     /// Whether a connection has failed in a way that no overload explains.
     has_rejected_connection: bool,
 }
 
 impl MachineRecord {
-    /// Returns whether it has completed a connect or replied, and nothing shows that no node is behind it.
-    fn may_be_overloaded(&self) -> bool {
-        (self.connected_at.is_some() || self.has_replied) && !self.has_rejected_connection
+    /// Returns whether it has replied or may have completed a connect, and nothing shows that no node is behind it.
+    fn may_be_overloaded(&self, has_floor: bool) -> bool {
+        (self.connected_at.is_some() || self.has_replied || (self.has_closed_connect && !has_floor))
+            && !self.has_rejected_connection
     }
 }
 
@@ -187,6 +198,9 @@ pub struct Timeouts {
     /// Whether any node has answered by UDP or TCP.
     has_direct_answer: bool,
     has_had_outage: bool,
+    flood_check: FloodCheck,
+    /// Whether the monitors' floor protects the sync against an unheard peer.
+    has_floor: bool,
 }
 
 impl Timeouts {
@@ -286,7 +300,17 @@ impl Timeouts {
     /// Returns the stamp of a transmission that leaves now.
     pub fn stamp_transmission(&mut self) -> SendStamp {
         self.transmission_count += 1;
-        SendStamp { sequence_number: self.transmission_count - 1, time: self.clock.now() }
+        SendStamp {
+            sequence_number: self.transmission_count - 1,
+            time: self.clock.now(),
+            run_time: self.clock.run_time(),
+            flood_duration: self.clock.flood_duration(),
+        }
+    }
+
+    /// Records that the sync is attested. Neither a flood nor a closed connect then delays a window, so an unmarked peer has no veto.
+    pub(crate) fn record_floor(&mut self) {
+        self.has_floor = true;
     }
 
     /// Returns whether any node has answered by UDP or TCP.
@@ -316,6 +340,10 @@ impl Timeouts {
         }
         self.has_answers[carrier as usize] = true;
         self.machines.entry(endpoint).or_default().has_replied = true;
+        let is_queued = self.flood_check.is_answer_queued(&self.clock, stamp);
+        if is_queued && self.awaits_overloaded_machines && !self.has_floor {
+            return Vec::new();
+        }
         let (now, mut outage_ids) = (self.clock.now(), Vec::new());
         let timers =
             self.timers.iter().filter(|(_, timer)| !timer.has_expired && timer.control_carrier.is_some());
@@ -400,7 +428,11 @@ impl Timeouts {
             self.clock.refund_time(Duration::ZERO);
         }
         if is_counting(timer) {
-            let start = SendStamp { sequence_number: self.transmission_count, time: timer.updated_at };
+            let start = SendStamp {
+                sequence_number: self.transmission_count,
+                time: timer.updated_at,
+                ..SendStamp::default()
+            };
             timer.controls.get_or_insert(ControlSeries::new(start));
             timer.attempted_at.get_or_insert(now);
         }
@@ -524,6 +556,11 @@ impl Timeouts {
         });
     }
 
+    /// Records that the client closes the pending connect of `id`. Without a floor, its machine gets the time of one that has completed it.
+    pub fn record_closed_connect(&mut self, id: RequestId) {
+        self.update_timer(id, |_, machine| machine.has_closed_connect = true);
+    }
+
     /// Records that the connection of `id` has failed, after `wasted_byte_count` bytes that formed no message.
     pub fn record_failure(&mut self, id: RequestId, failure: ConnectionFailure, wasted_byte_count: u32) {
         let run_time = self.clock.run_time();
@@ -536,6 +573,7 @@ impl Timeouts {
                 _ => machine.connected_at.is_some(),
             };
             machine.has_replied &= failure != ConnectionFailure::Unreachable;
+            machine.has_closed_connect &= failure != ConnectionFailure::Unreachable;
             machine.wasted_byte_count = machine.wasted_byte_count.saturating_add(wasted_byte_count);
             let excess_count = machine.wasted_byte_count.saturating_sub(WASTED_BYTE_ALLOWANCE);
             let delay = match failure {
@@ -575,7 +613,7 @@ impl Timeouts {
     /// Received bytes stop the clock for as long as a slow link would need for them, so on a fast link a
     /// modest flood could stop it for good. A prompt answer shows that the flood has built no queue.
     pub fn record_answer(&mut self, id: RequestId) {
-        let limit = PROMPT_ANSWER_DURATION.max(2 * self.round_trip.unwrap_or_default());
+        let limit = compute_prompt_duration(self.round_trip);
         let Some(mut timer) = self.timers.remove(&id) else { return };
         timer.update_count(self.clock.now());
         let unused_duration = timer.limit.attempt_duration.saturating_sub(timer.counted_duration);
@@ -644,7 +682,7 @@ impl Timeouts {
         if let Some(controls) = timer.controls.filter(|_| timer.permits_adoption) {
             time = time.max(controls.find_earliest_expiry(self.get_timer_limits(timer)));
         }
-        if self.awaits_overloaded_machines && machine.may_be_overloaded() {
+        if self.awaits_overloaded_machines && machine.may_be_overloaded(self.has_floor) {
             time = time.max(
                 self.restarted_at
                     .max(timer.attempted_at.unwrap_or_default().saturating_sub(self.claim_timeout / 2))

@@ -17,6 +17,7 @@ mod confirmations;
 mod contradictions;
 mod controls;
 mod counted_peers;
+mod floods;
 mod floor;
 mod inherited_audit;
 mod known_tip_sources;
