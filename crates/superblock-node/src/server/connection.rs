@@ -154,7 +154,11 @@ async fn serve_connection<S: ClientStream>(
         .map_err(|_| CloseReason::ReadTimeout(limits.idle_timeout))??;
     let start_time = Instant::now();
     let (incoming, message) = encrypted_request.decrypt(&server.genesis_hash, &server.key_pair).await?;
-    promotion.promote_connection().await;
+    // An admitted job can wait behind a stalled disk, and a wallet would take that for silence.
+    let mut promotion = Some(promotion);
+    if !server.is_disk_slow(start_time) {
+        promote_connection(&mut promotion).await;
+    }
     let request = decode(&{ message })?;
     if request == Request::JoinPeerNetwork {
         let connection = timeout(limits.write_timeout, incoming.respond(&[[]]))
@@ -187,6 +191,8 @@ async fn serve_connection<S: ClientStream>(
         queued_requests: VecDeque::new(),
         received_at: start_time,
         request_count: 0,
+        promotion,
+        has_sent_update_claim: false,
     };
     session.responder.ticket = ticket.unwrap_or_default();
     let (mut connection, mut frames) = incoming.encrypt_responses(&session.answer_request(request).await?)?;
@@ -218,6 +224,12 @@ async fn serve_connection<S: ClientStream>(
     }
 }
 
+async fn promote_connection(promotion: &mut Option<Promotion>) {
+    if let Some(promotion) = promotion.take() {
+        promotion.promote_connection().await;
+    }
+}
+
 /// The requests of one connection.
 struct Session<'a> {
     server: &'a Arc<Server>,
@@ -228,6 +240,10 @@ struct Session<'a> {
     queued_requests: VecDeque<Vec<u8>>,
     received_at: Instant,
     request_count: usize,
+    /// Set while its jobs are not admitted ones, and so must read only memory.
+    promotion: Option<Promotion>,
+    /// Whether the first of `queued_requests` is an update whose claim has been sent.
+    has_sent_update_claim: bool,
 }
 
 impl Session<'_> {
@@ -236,6 +252,7 @@ impl Session<'_> {
         connection: &mut Connection<impl ClientStream>,
         slot: &mut ConnectionSlot,
     ) -> Result<Vec<Vec<u8>>, CloseReason> {
+        promote_connection(&mut self.promotion).await;
         if !self.queued_requests.is_empty() {
             end_job().await;
             return self.answer_queued_requests(&NodeSource::load(self.server)).await;
@@ -302,6 +319,7 @@ impl Session<'_> {
     async fn answer_request(&mut self, request: Request) -> Result<Vec<Vec<u8>>, CloseReason> {
         let source = NodeSource::load(self.server);
         if let Request::Batch { tip: Some(tip), .. } | Request::SignedBatch { tip, .. } = request {
+            promote_connection(&mut self.promotion).await;
             source.load_prover(&tip).map_err(RespondError::Read)?;
         }
         let Some(requests) = self.responder.unpack_request(&source, request)? else {
@@ -329,6 +347,23 @@ impl Session<'_> {
         let (mut messages, start_time) = (Vec::new(), Instant::now());
         while let Some(bytes) = self.queued_requests.pop_front() {
             let request = decode(&bytes)?;
+            if self.promotion.is_some()
+                && !matches!(
+                    request,
+                    Request::Claim | Request::Details | Request::SignedClaim { .. } | Request::Pending { .. }
+                )
+            {
+                if let Request::Update { .. } = request {
+                    messages
+                        .extend(encode_responses(&self.responder.build_responses(source, &Request::Claim)?)?);
+                    self.has_sent_update_claim = true;
+                }
+                if !messages.is_empty() {
+                    self.queued_requests.push_front(bytes);
+                    break;
+                }
+                promote_connection(&mut self.promotion).await;
+            }
             let responses = match &request {
                 // The earlier responses are written before the wait for other nodes.
                 Request::Relay(_) | Request::Attest(_) if !messages.is_empty() => {
@@ -343,7 +378,8 @@ impl Session<'_> {
                 }
                 request => self.responder.build_responses(source, request)?,
             };
-            messages.extend(encode_responses(&responses)?);
+            let sent_count = usize::from(std::mem::take(&mut self.has_sent_update_claim));
+            messages.extend(encode_responses(&responses[sent_count..])?);
             self.server.metrics.record_request(&request, self.received_at.elapsed());
             self.request_count += 1;
             if self.request_count >= self.server.limits.request_count

@@ -161,6 +161,12 @@ impl BoundSocket {
         Ok(Self(socket, state))
     }
 
+    /// Takes a further descriptor of a bound socket.
+    pub(super) fn from_descriptor(descriptor: std::os::fd::OwnedFd) -> io::Result<Self> {
+        let socket = std::net::UdpSocket::from(descriptor);
+        UdpSocketState::new((&socket).into()).map(|state| Self(socket, state))
+    }
+
     pub(super) fn clone_descriptor(&self) -> io::Result<std::os::fd::OwnedFd> {
         self.0.try_clone().map(Into::into)
     }

@@ -248,8 +248,10 @@ impl DatagramService {
         let (source, metrics, now) = (NodeSource::load(&self.server), &self.server.metrics, Instant::now());
         let (admission, mut cost) =
             (&self.server.admission, self.answer_hellos(&source, now, &mut datagrams));
-        // With a backlog, no update is built for a stripe: its client can ask for that with its cookie.
-        let builds_stripes = Class::CLAIMS.contains(&class) && !self.server.scheduler.has_job(&Class::CLAIMS);
+        // With a backlog or a stalled disk, no update is built for a stripe: its client can ask for that with its cookie.
+        let builds_stripes = Class::CLAIMS.contains(&class)
+            && !self.server.scheduler.has_job(&Class::CLAIMS)
+            && !self.server.stalls.is_stalled();
         for (request, path) in &datagrams {
             let result = match *request {
                 DatagramRequest::Claim { stripe: Some(range), .. }

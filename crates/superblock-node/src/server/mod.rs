@@ -31,6 +31,7 @@ mod scheduler;
 mod send_ring;
 mod source;
 mod source_filter;
+mod standby;
 mod starvation;
 mod subnets;
 mod tip_cache;
@@ -59,9 +60,10 @@ use self::{
     scheduler::Scheduler,
     source::Caches,
     source_filter::SocketLoad,
+    standby::{StallMonitor, run_standby},
     starvation::StarvationMonitor,
     tip_cache::TipCache,
-    workers::{DISK_THREADS_PER_CORE, Workers},
+    workers::{DISK_THREADS_PER_CORE, DiskMonitor, Workers},
 };
 pub use self::{
     limits::ServerLimits,
@@ -93,12 +95,44 @@ struct Server {
     admission: Arc<Admission>,
     scheduler: Arc<Scheduler>,
     starvation: StarvationMonitor,
+    stalls: StallMonitor,
+    disk: parking_lot::Mutex<DiskMonitor>,
     socket_load: SocketLoad,
     tips: TipCache,
     caches: Caches,
     relay: Relay,
     /// Lets offered peer lists occupy at most one of the node's blocking threads.
     list_write_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Server {
+    fn new(
+        key_pair: KeyPair,
+        node: NodeHandle,
+        metrics: ServerMetrics,
+        limits: ServerLimits,
+        source_ip: Option<std::net::IpAddr>,
+    ) -> Arc<Self> {
+        let admission = Admission::new(metrics.clone());
+        Arc::new(Self {
+            genesis_hash: node.load_snapshot().view().consensus().genesis().hash,
+            key_pair,
+            node,
+            node_runtime: Handle::current(),
+            scheduler: Scheduler::new(limits, metrics.clone(), admission.clone()),
+            admission,
+            metrics,
+            limits,
+            starvation: StarvationMonitor::default(),
+            stalls: StallMonitor::new(Handle::current().metrics().num_workers()),
+            disk: DiskMonitor::new().into(),
+            socket_load: SocketLoad::default(),
+            tips: TipCache::new(limits.tip_retention),
+            caches: Caches::default(),
+            relay: Relay::new(source_ip),
+            list_write_lock: Arc::default(),
+        })
+    }
 }
 
 /// Serves the clients of `sockets`, and passes peers to `node`. It starts as many threads as the current
@@ -112,25 +146,18 @@ pub fn start(
     metrics: ServerMetrics,
     limits: ServerLimits,
 ) -> std::io::Result<impl Future<Output = ()>> {
-    let connection_limit = fit_client_count(limits.connection_count);
-    let table = ConnectionTable::new(connection_limit, limits.unsent_byte_count, metrics.table().clone());
-    let admission = Admission::new(metrics.clone());
-    let server = Arc::new(Server {
-        genesis_hash: node.load_snapshot().view().consensus().genesis().hash,
-        key_pair,
-        node,
-        node_runtime: Handle::current(),
-        scheduler: Scheduler::new(limits, metrics.clone(), admission.clone()),
-        admission,
-        metrics,
-        limits,
-        starvation: StarvationMonitor::default(),
-        socket_load: SocketLoad::default(),
-        tips: TipCache::new(limits.tip_retention),
-        caches: Caches::default(),
-        relay: Relay::new(sockets.source_ip),
-        list_write_lock: Arc::default(),
-    });
+    start_server(Server::new(key_pair, node, metrics, limits, sockets.source_ip), sockets)
+}
+
+fn start_server(server: Arc<Server>, sockets: ServerSockets) -> std::io::Result<impl Future<Output = ()>> {
+    let connection_limit = fit_client_count(server.limits.connection_count);
+    let table = Arc::new(ConnectionTable::new(
+        connection_limit,
+        server.limits.unsent_byte_count,
+        server.metrics.table().clone(),
+    ));
+    let descriptors =
+        [sockets.datagram_socket.clone_descriptor()?, sockets.listener.as_fd().try_clone_to_owned()?];
     let core_count = server.node_runtime.metrics().num_workers();
     let mut builder = Builder::new_multi_thread();
     builder
@@ -138,16 +165,18 @@ pub fn start(
         .max_blocking_threads(DISK_THREADS_PER_CORE * core_count)
         .thread_name("proof-server");
     let runtime = NestedRuntime::start(builder)?;
-    let mut tasks = {
+    let (mut tasks, workers) = {
         let _context = runtime.handle.enter();
-        spawn_tasks(&server, sockets, table, core_count)?
+        spawn_tasks(&server, sockets, table.clone(), core_count)?
     };
     Ok(async move {
         // Dropping it waits for the current jobs, so that the sockets are closed afterwards.
         let _runtime = runtime;
+        let (workers, table) = (workers, table);
         tokio::select! {
             Some(Err(error)) = tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
             () = maintain_tips(&server) => {}
+            () = run_standby(&server, &workers, &table, descriptors) => {}
         }
     })
 }
@@ -155,9 +184,9 @@ pub fn start(
 fn spawn_tasks(
     server: &Arc<Server>,
     sockets: ServerSockets,
-    table: ConnectionTable,
+    table: Arc<ConnectionTable>,
     core_count: usize,
-) -> std::io::Result<JoinSet<()>> {
+) -> std::io::Result<(JoinSet<()>, Arc<Workers>)> {
     let directory_task = relay::maintain_directory(server.clone());
     let listener_descriptor = sockets.listener.as_fd().try_clone_to_owned()?;
     server.admission.set_listener(listener_descriptor.try_clone()?);
@@ -174,7 +203,7 @@ fn spawn_tasks(
     let service =
         DatagramService::new(server.clone(), sockets.datagram_socket.register(server.metrics.clone())?);
     let workers = Workers::new(service, core_count);
-    let mut tasks = JoinSet::from_iter((0..core_count).map(|index| workers.clone().run_worker(index == 0)));
+    let mut tasks = JoinSet::from_iter((0..core_count).map(|index| workers.clone().run_worker(Some(index))));
     tasks.spawn(directory_task);
     tasks.spawn(monitor_task);
     tasks.spawn(relay::start_batches(server.clone()));
@@ -186,7 +215,6 @@ fn spawn_tasks(
         ListedMachines(server.clone()),
         sockets.source_ip,
     ));
-    let table = Arc::new(table);
     if let Some((listener, trusted_proxies)) = sockets.public_http {
         let (listener, server) = (TcpListener::from_std(listener.into_std()?)?, server.clone());
         let trusted_proxies = Arc::<[_]>::from(trusted_proxies);
@@ -194,12 +222,16 @@ fn spawn_tasks(
             public_http::serve(server.clone(), trusted_proxies.clone(), stream, slot)
         }));
     }
-    let (listener, server) = (TcpListener::from_std(sockets.listener.into_std()?)?, server.clone());
-    tasks.spawn(listener::accept_connections(listener, table, move |stream, slot| {
+    tasks.spawn(accept_clients(server.clone(), TcpListener::from_std(sockets.listener.into_std()?)?, table));
+    Ok((tasks, workers))
+}
+
+async fn accept_clients(server: Arc<Server>, listener: TcpListener, table: Arc<ConnectionTable>) {
+    listener::accept_connections(listener, table, move |stream, slot| {
         server.socket_load.record_accept(get_source(slot.remote_address()));
         connection::serve(server.clone(), stream, slot)
-    }));
-    Ok(tasks)
+    })
+    .await
 }
 
 async fn maintain_tips(server: &Arc<Server>) {

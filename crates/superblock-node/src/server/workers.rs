@@ -2,7 +2,8 @@
 //!
 //! One worker does everything, and wakes another only for a backlog, because waking a thread costs as
 //! much as several claims. Jobs read the chain from the page cache. Once one has waited for the disk,
-//! admitted jobs move to disk threads, so that they cannot hold up claims and handshakes.
+//! admitted jobs move to disk threads, so that they cannot hold up claims and handshakes. During that first wait, the
+//! [standby](super::standby) serves those.
 
 use std::{
     sync::Arc,
@@ -11,14 +12,15 @@ use std::{
 
 use cpu_time::ThreadTime;
 use nix::sys::resource::{UsageWho, getrusage};
-use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::Semaphore,
-    task::{coop::unconstrained, spawn_blocking, yield_now},
+    task::{coop::unconstrained, yield_now},
     time::{sleep_until, timeout},
 };
 
 use super::{
+    Server,
     datagrams::DatagramService,
     metrics::Event,
     scheduler::Class,
@@ -45,13 +47,17 @@ thread_local! {
 
 /// Decides from page faults whether the chain is being read from the disk.
 #[derive(Default)]
-struct DiskMonitor {
+pub(super) struct DiskMonitor {
     cold_duration: Duration,
     major_fault_count: i64,
     cold_until: Option<Instant>,
 }
 
 impl DiskMonitor {
+    pub(super) fn new() -> Self {
+        Self { major_fault_count: count_major_faults(), ..Self::default() }
+    }
+
     /// Returns whether the turn waited for the disk.
     fn record_long_turn(&mut self, major_fault_count: i64, now: Instant) -> bool {
         let has_waited =
@@ -77,18 +83,29 @@ fn count_major_faults() -> i64 {
     getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.major_page_faults().into())
 }
 
+impl Server {
+    /// Returns whether admitted jobs run on the disk threads, where they can wait for as long as the disk does.
+    pub(super) fn is_disk_slow(&self, now: Instant) -> bool {
+        self.stalls.is_stalled() || self.disk.lock().is_cold(now)
+    }
+}
+
 pub(super) struct Workers {
     service: DatagramService,
-    disk: Mutex<DiskMonitor>,
     disk_threads: Arc<Semaphore>,
+    /// The server's runtime, which has the disk threads.
+    runtime: Handle,
 }
 
 impl Workers {
     pub(super) fn new(service: DatagramService, core_count: usize) -> Arc<Self> {
-        let disk =
-            Mutex::new(DiskMonitor { major_fault_count: count_major_faults(), ..DiskMonitor::default() });
         let disk_threads = Arc::new(Semaphore::new(DISK_THREADS_PER_CORE * core_count));
-        Arc::new(Self { service, disk, disk_threads })
+        Arc::new(Self { service, disk_threads, runtime: Handle::current() })
+    }
+
+    /// Returns workers for another `service` of the same server, which share the disk threads.
+    pub(super) fn create_standby(&self, service: DatagramService) -> Arc<Self> {
+        Arc::new(Self { service, disk_threads: self.disk_threads.clone(), runtime: self.runtime.clone() })
     }
 
     /// Runs jobs of `classes` for one turn. Returns false if it ended early.
@@ -104,7 +121,8 @@ impl Workers {
             }
         }
         if start_time.elapsed() > 2 * TURN_DURATION {
-            let has_waited = self.disk.lock().record_long_turn(count_major_faults(), Instant::now());
+            let has_waited =
+                service.server.disk.lock().record_long_turn(count_major_faults(), Instant::now());
             service.server.metrics.record_events(Event::DiskWait, has_waited.into());
         }
         true
@@ -116,13 +134,13 @@ impl Workers {
                 && let Ok(permit) = self.disk_threads.clone().try_acquire_owned()
             {
                 let workers = self.clone();
-                spawn_blocking(move || {
+                self.runtime.spawn_blocking(move || {
                     LOWERED_PRIORITY.with(|_| {});
                     // A wait for the disk is no starvation of the server.
                     let monitor = StarvationMonitor::default();
                     while workers.run_jobs(&[Class::Admitted], &monitor)
                         && workers.service.socket.flush_datagrams().is_ready()
-                        && workers.disk.lock().is_cold(Instant::now())
+                        && workers.service.server.is_disk_slow(Instant::now())
                     {}
                     drop(permit);
                     let scheduler = &workers.service.server.scheduler;
@@ -136,14 +154,14 @@ impl Workers {
         }
     }
 
-    /// Runs one worker. Only the first waits for the UDP socket.
-    pub(super) async fn run_worker(self: Arc<Self>, is_first: bool) {
+    /// Runs the worker at `index`, or the standby. Only that and the first worker wait for the UDP socket.
+    pub(super) async fn run_worker(self: Arc<Self>, index: Option<usize>) {
         let DatagramService { server, socket, .. } = &self.service;
         // Turns are limited by time, and the runtime's own budget would suspend a job in the middle.
         unconstrained(async {
             loop {
                 let start_time = Instant::now();
-                let is_cold = self.disk.lock().is_cold(start_time);
+                let is_cold = index.is_none() || server.is_disk_slow(start_time);
                 let classes: &[Class] = if is_cold {
                     &[Class::Claim, Class::RepeatedClaim, Class::Hello, Class::Handshake]
                 } else {
@@ -151,7 +169,11 @@ impl Workers {
                 };
                 let has_unread = self.service.receive_datagrams(start_time);
                 server.socket_load.record_turn(has_unread);
-                self.run_jobs(classes, &server.starvation);
+                let run_turn = || _ = self.run_jobs(classes, &server.starvation);
+                match index {
+                    Some(index) => server.stalls.watch_turn(index, run_turn),
+                    None => run_turn(),
+                }
                 let has_backlog = server.scheduler.end_turn(classes);
                 if socket.flush_datagrams().is_pending() {
                     timeout(TURN_INTERVAL, socket.wait_until_writable()).await.ok();
@@ -174,7 +196,7 @@ impl Workers {
                 };
                 tokio::select! {
                     () = server.scheduler.wait_for_wake() => {}
-                    () = next_datagram, if is_first => {}
+                    () = next_datagram, if index.unwrap_or(0) == 0 => {}
                 }
             }
         })
