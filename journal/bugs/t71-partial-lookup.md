@@ -21,4 +21,7 @@ the sync refuses with `unresolved_name` unless monitors attest it.
 
 **Cost.** One more query for a name with one family on a dual-stack device. Without monitors, a name whose one family always fails blocks the syncs that draw it. The `dns-lookup` crate is a new dependency.
 
+**Found in the fix**, by a model that tested it and wrote none of it. With FORMERR or NOTAUTH the fork still won in 5 of 5 syncs, because glibc returns `EAI_NONAME` for those. As in [T44](t44-resolver-errors.md),
+`h_errno` now tells them from a missing name. Treating every `EAI_NONAME` as a failure would have blocked the names of the hosts file. Test: `a_format_error_is_no_missing_name`.
+
 **Limit.** A resolver that answers a failure with "no such record" still hides a machine. That is an unlisted replica, and no query can reveal it.

@@ -30,8 +30,28 @@ pub(super) fn add_missing_families(name: &str, addresses: Vec<IpAddr>) -> io::Re
     query_missing_families(addresses, has_route, |family| {
         let hints =
             AddrInfoHints { address: family.into(), socktype: SockType::Stream.into(), ..Default::default() };
-        getaddrinfo(Some(name), None, Some(hints))?.map(|entry| Ok(entry?.sockaddr.ip())).collect()
+        let entries = getaddrinfo(Some(name), None, Some(hints));
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        let entries = entries.map_err(|error| correct_error(error, read_h_errno()));
+        entries?.map(|entry| Ok(entry?.sockaddr.ip())).collect()
     })
+}
+
+/// glibc reports a name server's FORMERR like a missing name. Only `h_errno` tells them apart.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn correct_error(error: LookupError, h_errno: i32) -> LookupError {
+    const NO_RECOVERY: i32 = 3;
+    if h_errno == NO_RECOVERY { LookupError::new(libc::EAI_FAIL) } else { error }
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[expect(unsafe_code, reason = "no crate exposes `h_errno`")]
+fn read_h_errno() -> i32 {
+    unsafe extern "C" {
+        fn __h_errno_location() -> *const i32;
+    }
+    // SAFETY: The function returns the address of this thread's initialized variable.
+    unsafe { *__h_errno_location() }
 }
 
 fn query_missing_families(
@@ -63,6 +83,18 @@ mod tests {
         for (address, code) in ADDRESSES.into_iter().zip([libc::EAI_AGAIN, libc::EAI_FAIL]) {
             let error = query_missing_families(vec![address], |_| true, |_| Err(LookupError::new(code)));
             assert_eq!(error.unwrap_err().downcast::<PartialLookup>().unwrap().addresses, [address]);
+        }
+    }
+
+    #[test]
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    fn a_format_error_is_no_missing_name() {
+        for (h_errno, is_partial) in [(1, false), (3, true)] {
+            let query_family = |_| Err(correct_error(LookupError::new(libc::EAI_NONAME), h_errno));
+            assert_eq!(
+                query_missing_families(ADDRESSES[..1].into(), |_| true, query_family).is_err(),
+                is_partial
+            );
         }
     }
 

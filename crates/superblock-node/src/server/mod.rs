@@ -169,14 +169,16 @@ fn start_server(server: Arc<Server>, sockets: ServerSockets) -> std::io::Result<
         let _context = runtime.handle.enter();
         spawn_tasks(&server, sockets, table.clone(), core_count)?
     };
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).max_blocking_threads(1).thread_name("standby");
+    let standby_runtime = NestedRuntime::start(builder)?;
+    tasks.spawn_on(run_standby(server.clone(), workers, table, descriptors), &standby_runtime.handle);
     Ok(async move {
         // Dropping it waits for the current jobs, so that the sockets are closed afterwards.
-        let _runtime = runtime;
-        let (workers, table) = (workers, table);
+        let _runtimes = (standby_runtime, runtime);
         tokio::select! {
             Some(Err(error)) = tasks.join_next() => std::panic::resume_unwind(error.into_panic()),
             () = maintain_tips(&server) => {}
-            () = run_standby(&server, &workers, &table, descriptors) => {}
         }
     })
 }

@@ -1,7 +1,7 @@
 //! Keeps claims flowing while a job blocks a worker.
 //!
 //! A page fault or a write can wait for a stalled disk without a bound. The blocked thread may also be the one that polls the server's
-//! sockets. Wallets would take the silent node for a dead one, and could adopt a lighter fork. So a task on the node's runtime watches
+//! sockets. Wallets would take the silent node for a dead one, and could adopt a lighter fork. So a task with a thread of its own watches
 //! the workers, and serves the same sockets itself until they continue. Running every job on another thread would cost a wake-up each.
 
 use std::{
@@ -57,11 +57,11 @@ impl StallMonitor {
     }
 }
 
-/// Serves the server's sockets whenever a worker is blocked. It must run on another runtime than the workers.
+/// Serves the server's sockets whenever a worker is blocked. No task of its runtime may wait for the disk.
 pub(super) async fn run_standby(
-    server: &Arc<Server>,
-    workers: &Workers,
-    table: &Arc<ConnectionTable>,
+    server: Arc<Server>,
+    workers: Arc<Workers>,
+    table: Arc<ConnectionTable>,
     [datagram_socket, listener]: [OwnedFd; 2],
 ) {
     // A registered socket would wake this runtime for each packet.

@@ -1,4 +1,4 @@
-use std::sync::mpsc;
+use std::{net::UdpSocket, sync::mpsc};
 
 use superblock_chain::{Consensus, Parameters};
 use superblock_net::transport::{self, ByteCounter};
@@ -9,11 +9,7 @@ use superblock_wire::{
     decode, encode,
     message::MAXIMUM_MESSAGE_BYTES,
 };
-use tokio::{
-    net::{TcpStream, UdpSocket},
-    sync::oneshot,
-    time::timeout,
-};
+use tokio::{net::TcpStream, sync::oneshot, time::timeout};
 
 use super::*;
 use crate::{
@@ -51,11 +47,13 @@ async fn claims_are_answered_by_udp_and_tcp_while_jobs_block_the_worker_and_all_
         senders.push(block_thread(&server).await);
     }
 
-    let (socket, mut datagram) = (UdpSocket::bind("127.0.0.1:0").await.unwrap(), [0; 2000]);
+    // This blocks the node's runtime too, as its event log can.
+    let (socket, mut datagram) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 2000]);
     let request =
         DatagramRequest::Claim { tag: Tag { session: 1, request: 1 }, nonce: [1; 16], stripe: None };
-    socket.send_to(&request.encode(), address).await.unwrap();
-    let length = timeout(TIMEOUT, socket.recv(&mut datagram)).await.expect("no claim by UDP").unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    socket.send_to(&request.encode(), address).unwrap();
+    let length = socket.recv(&mut datagram).expect("no claim by UDP");
     assert!(matches!(DatagramReply::decode(&datagram[..length]), Some(DatagramReply::Claim { .. })));
 
     let (stream, request) =
