@@ -18,6 +18,8 @@ only memory. Admitted jobs go to the disk threads. While the disk is slow, a new
 | The task on the node's runtime | Built first. A model that tested it and wrote none of it put the event log on the stalled disk. Its write blocked that runtime after 5 s, and the fork won in 18 of 18 syncs. |
 | One more thread in the server's runtime | The runtime would wake it for ordinary work on a one-core node, and it need not take over the polling. |
 
+The same tester found that the node read a block while it held the lock of its known tips, which each claim takes. That read now precedes the lock.
+
 **Result.** With the frozen disk, 6 of 6 syncs verify the honest tip. With stalled reads, 6 of 6 refuse, because the honest peer claims its tip and cannot prove it.
 
 **Test.** `claims_are_answered_by_udp_and_tcp_while_jobs_block_the_worker_and_all_disk_threads`.

@@ -25,9 +25,12 @@ without monitors the fork won. Case: `flooded_link_gives_lighter_fork`. In anoth
 | More packets to the silent peer | The case's queue passed about one packet in 170, and the flooder chooses that rate. |
 | Keep abandoned connects open | The kernel then repeats their SYNs at an overloaded node, which abandoning them prevents. |
 
+**Found in the fix**, by a model that tested it and wrote none of it. The first version assumed a link of 400 kbit/s, and a flood of a 160 kbit/s link passed. The time of foreign bytes now comes from the best rate that
+the link has shown in the call, like that of its own bytes.
+
 **Tests.** Those of `tests/rule/floods.rs` in the verifier, and `bytes_of_the_loopback_interface_and_of_the_call_are_not_foreign`.
 
-**Cost.** Without monitors, a dead peer causes a refusal on a Linux device that receives over 200 kbit/s throughout the sync and is over 200 ms from every peer. After an abandoned connect or an outage, a peer that drops
+**Cost.** Without monitors, a dead peer causes a refusal on a Linux device that receives other traffic throughout the sync, at half of the sync's own rate or 200 kbit/s, and is over 200 ms from every peer. After an abandoned connect or an outage, a peer that drops
 all packets costs up to 13 s instead of 4.
 
 **What remains.** Two floods still look exactly like a dead peer, which is [T8](t8-overloaded-honest-peer.md): one through a queue shorter than 200 ms, and one that reaches no socket of the call on a system that hides its

@@ -6,7 +6,7 @@ Found by a model that tested the wallet and wrote none of it. A regression of 0.
 
 **Cause.** The first proof ended the search. Nothing proves that a block is a transaction's first, so only an honest peer's answer shows an earlier one.
 
-**Fix.** A proof ends the search only if its block is stable. Otherwise all peers of the search are asked, and the earliest proven block counts. They get 2 s, or 8 s behind a proxy, so that a
+**Fix.** A proof ends the search only if its block is stable. Otherwise all peers of the search are asked, and the earliest proven block counts. They get 2 s or 8 round trips, and 8 s behind a proxy, so that a
 staller delays a proven payment no longer. A location that is not earlier is not opened.
 
 | option | result |
@@ -16,6 +16,8 @@ staller delays a proven payment no longer. A location that is not earlier is not
 | Ask two peers | It passes the case, and fails against two hostile peers. |
 | Reject blocks that repeat a transaction | A change of the consensus, under which stored chains could be invalid. |
 | A signed bit in each claim: "my last k blocks repeat a transaction" | Not built. It would cost nothing on an ordinary chain, but a claim has no spare field that wallets and relays of 0.5.0 pass on, and nodes would look up every mined transaction. It is the way to remove the cost below. |
+
+**Found in the fix**, by a model that tested it and wrote none of it. With a fixed 2 s, the honest peers were too late on a link with a round trip of 600 ms.
 
 **Tests.** `repeated_transaction_counts_from_its_first_block` is that of 0.4.0 again, with 160 calls. `confirmation_of_a_recent_payment_asks_each_peer_once_and_waits_2_s_for_a_stalled_one`.
 

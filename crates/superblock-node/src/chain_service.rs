@@ -152,7 +152,8 @@ impl ChainService {
             Snapshot::new(Arc::new(StoreView::from_genesis(view.consensus())), false)
                 .expect("the view is in memory")
         }));
-        handle.lock_known_tips().record_stored_chain(&view);
+        let stored_tip = crate::readiness::KnownTips::read_stored_tip(&view);
+        handle.lock_known_tips().record_stored_tip(stored_tip);
         let service = Self {
             store,
             directory,

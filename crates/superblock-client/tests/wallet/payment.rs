@@ -157,6 +157,11 @@ async fn repeated_transaction_counts_from_its_first_block() {
     for _ in 0..160 {
         assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, TIP_HEIGHT - 4);
     }
+    network.set_round_trip(Duration::from_millis(600));
+    set_inclusion_reaction(&network.peers[0], || Reaction::Answer);
+    for _ in 0..8 {
+        assert_eq!(find_confirmation(&network, id).await.unwrap().confirmation_count, TIP_HEIGHT - 4);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -70,20 +70,22 @@ impl KnownTips {
         Self { process_id, ..Self::default() }
     }
 
-    /// Records the store's tip, which is ahead of the served one during a repair. It is named by the block k / 2 below it:
+    /// Returns the store's tip, which is ahead of the served one during a repair. It is named by the block k / 2 below it:
     /// if the tip is orphaned, a wallet would otherwise have to audit the winner from the served tip on.
-    pub fn record_stored_chain(&mut self, view: &StoreView) {
+    ///
+    /// This can wait for the disk, so the caller must not hold the lock of the known tips, which each claim takes.
+    pub fn read_stored_tip(view: &StoreView) -> KnownTip {
         let tip = view.get_tip();
-        self.record_stored_tip(tip);
         let height = tip.height.saturating_sub(view.consensus().suffix_length() / 2);
-        if let Ok((hash, _)) = view.read_link(height) {
-            self.stored_tip =
-                Some(KnownTip { work: tip.work, ancestor: Some((height, shorten_hash(&hash))) });
-        }
+        view.read_link(height).map_or(describe_block(tip), |(hash, _)| KnownTip {
+            work: tip.work,
+            ancestor: Some((height, shorten_hash(&hash))),
+        })
     }
 
-    fn record_stored_tip(&mut self, tip: BlockReference) {
-        self.stored_tip = Some(describe_block(tip));
+    /// Records a result of [`Self::read_stored_tip`].
+    pub fn record_stored_tip(&mut self, tip: KnownTip) {
+        self.stored_tip = Some(tip);
         if self.entries.len() > MAXIMUM_ENTRY_COUNT {
             self.entries.retain(|_, entry| entry.tip.work > tip.work);
         }
@@ -222,7 +224,7 @@ mod tests {
     #[test]
     fn the_tip_is_unheard_until_the_seeds_have_answered_and_after_a_long_isolation() {
         let (mut tips, start) = (KnownTips::default(), Instant::now());
-        tips.record_stored_tip(create_announcement(1000).tip);
+        tips.record_stored_tip(describe_block(create_announcement(1000).tip));
         for (seconds, status, is_caught_up, is_dialing, is_unheard) in [
             (0, None, false, false, true),
             (900, Some(SyncStatus::Behind), false, false, true),
@@ -266,12 +268,12 @@ mod tests {
         let get_time = |timeout_count| start + PROGRESS_TIMEOUT * timeout_count;
         let find_highest_work =
             |tips: &KnownTips, now| tips.list_tips(0, now).iter().map(|tip| tip.work).max();
-        tips.record_stored_tip(create_announcement(100).tip);
+        tips.record_stored_tip(describe_block(create_announcement(100).tip));
         tips.record_announcement(SEED, &create_announcement(1000), start);
         assert_eq!(find_highest_work(&tips, start), Some(1000));
 
         // Neither another announcement nor a new block renews it.
-        tips.record_stored_tip(create_announcement(110).tip);
+        tips.record_stored_tip(describe_block(create_announcement(110).tip));
         for work in [110, 2000] {
             tips.record_announcement(SEED, &create_announcement(work), get_time(1));
         }
@@ -284,7 +286,7 @@ mod tests {
         }
 
         // So does reaching the earlier announcement.
-        tips.record_stored_tip(create_announcement(1000).tip);
+        tips.record_stored_tip(describe_block(create_announcement(1000).tip));
         tips.record_announcement(SEED, &create_announcement(2000), get_time(4));
         assert_eq!(find_highest_work(&tips, get_time(4)), Some(2000));
     }

@@ -245,8 +245,9 @@ impl ReadinessMonitor {
         let has_wrong_clock = chain.handle.problems().contains(Problem::ClockSkew);
         let progress_time =
             if has_wrong_clock { Some(now) } else { chains.progress_time.max(chains.block_time) };
+        let stored_tip = super::KnownTips::read_stored_tip(&chain.store.view());
         let mut known_tips = chain.handle.lock_known_tips();
-        known_tips.record_stored_chain(&chain.store.view());
+        known_tips.record_stored_tip(stored_tip);
         known_tips.progress_time = known_tips.progress_time.max(progress_time);
         for tip in chains.list_chains(now).map(|chain| chain.tip).chain(validated_tips) {
             known_tips.record_proven_tip(tip, now);

@@ -125,7 +125,7 @@ impl LinkClock {
     /// Records that the device has received `byte_count` bytes that reached no socket of the call. They do not stop the clock,
     /// because other programs can receive at any rate.
     pub fn record_foreign_bytes(&mut self, byte_count: usize) {
-        self.flood_duration += SHORTEST_BYTE_DURATION * u32::try_from(byte_count).unwrap_or(u32::MAX);
+        self.flood_duration += self.compute_transfer_time(byte_count);
     }
 
     pub(super) fn flood_duration(&self) -> Duration {

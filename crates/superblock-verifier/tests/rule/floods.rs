@@ -34,6 +34,7 @@ fn start_window(protection: Protection) -> (Driver, RequestId) {
             driver
         }
     };
+    driver.verifier.timeouts_mut().clock_mut().record_read(100_000);
     driver.verifier.set_overload_deadline(to_duration(13_000));
     let id = driver.verifier.open_claim_request(to_endpoint(1), ClaimKind::First);
     send_full_attempt(driver.verifier.timeouts_mut(), id);
@@ -66,6 +67,17 @@ fn late_answers_during_a_flood_close_no_window() {
         let mut driver = start_window(Protection::None).0;
         assert_eq!(closes_window(&mut driver, delay, byte_rate), expected, "{delay} ms, {byte_rate} bytes");
     }
+}
+
+#[test]
+fn a_slow_flood_counts_until_the_link_has_shown_a_higher_rate() {
+    let mut driver = Driver::with_policy(
+        Policy::default(),
+        [Peer::new(&build_honest(TIP_HEIGHT)), Peer::without_claim(PeerState::Awaited)],
+    );
+    let id = driver.verifier.open_claim_request(to_endpoint(1), ClaimKind::First);
+    send_full_attempt(driver.verifier.timeouts_mut(), id);
+    assert!(!closes_window(&mut driver, 400, 2));
 }
 
 #[test]

@@ -28,6 +28,8 @@ use crate::{
 
 /// The peers of [`SearchScope::Sample`].
 const SAMPLE_SIZE: usize = 3;
+/// Twice the round trips in which a peer is connected to, locates a payment and opens its block.
+const PROOF_ROUND_TRIP_COUNT: u32 = 8;
 
 /// The peers that are asked for a payment while it is unproven.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -147,8 +149,10 @@ impl<'a> Search<'a> {
         if self.proofs.unproven.is_empty() || !self.proofs.has_all_proofs() {
             return;
         }
-        let duration =
+        let timeout =
             if exchanges.setup.transport == Transport::Proxy { QUERY_TIMEOUT } else { SHORT_QUERY_TIMEOUT };
+        let round_trip = exchanges.requests.protocol.timeouts.round_trip().unwrap_or_default();
+        let duration = timeout.max(round_trip * PROOF_ROUND_TRIP_COUNT);
         let end_time = *self.end_time.get_or_insert(exchanges.get_time() + duration);
         match exchanges.get_time() < end_time {
             true => exchanges.set_timer(end_time),
