@@ -34,6 +34,7 @@ The limit is 550 KB after gzip. Each row includes those above it, and other chan
 | legacy symbol names, so that the instances of a generic function are adjacent | 548 |
 | `memory.copy` instead of inlined copies | 530 |
 
+Skipping `local-cse`, `ssa-nomerge` and `merge-locals` later gave about 3 KB more, and `--flatten --rereloop` would give 2 KB.
 `wasm-opt -Oz` alone gained 5 KB, and `-Z inline-mir=no` nothing. The instances of `BTreeMap` still take about 48 KB, and TOML about 40 KB.
 A panic is now a trap without a message. Each poll runs inside a JavaScript `try`, so that the calls reject instead of hanging; no test causes one.
 Numbers cross as `bigint`, because the serializer refuses a `number` above 2^53, and a hostile claim can have any height.

@@ -10,4 +10,7 @@ Found by models that recorded a network under faults, or read the code, and wrot
 | A new state had mode 0644 | Only an existing file's mode was copied. | It has 0600. | `saved_file_keeps_its_symbolic_link_and_its_mode` |
 | A write after a failed flush succeeded at once | Equal bytes counted as durable. | The client that saw the failure writes them again, and any other flushes the directory. | `bytes_of_a_failed_flush_are_written_again` |
 
+A send also hung once after `EIO` on a write. That repeats only if `strace` injects the error into Tokio's `eventfd`, for which the kernel never returns it.
+With `EIO` from each of the first 46 operations on the state's files onward, no send took over 131 ms.
+
 **Cost.** A write that changes nothing flushes the directory. Two users who share a new state must widen its mode.

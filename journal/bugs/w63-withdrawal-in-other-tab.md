@@ -7,7 +7,7 @@ Found by a model that tested the wallet and wrote none of it.
 **Cause.** The check before an upload read the tab's copy of the state, which only the start of a call and a write refreshed.
 
 **Fix.** Each check of a send or a resend starts a read of the storage, and the upload waits for it.
-An offer now also repeats a pending check when no connection is ready. Before, one whose connections all failed during the write stayed pending until its timeout.
+An offer repeats a pending check at its next timer, also for an upload that is already open.
 
 **Test.** `a send that another client withdraws before a connection is ready never leaves` in `node.test.ts`.
 

@@ -62,6 +62,9 @@ fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, Wallet
         let message = format!("supporter_count is {supporter_count}, but must be at least {minimum_count}");
         return Err(WalletError::InvalidArgument(message));
     }
+    if minimum_peers == Some(0) {
+        return Err(WalletError::InvalidArgument("minimum_peers is 0, but must be at least 1".to_owned()));
+    }
     let socks5_proxy = socks5_proxy.map(|proxy| parse_argument("socks5_proxy", &proxy)).transpose()?;
     Ok(ClientOptions {
         peers: parse_arguments("peers", &peers)?,

@@ -157,6 +157,8 @@ def test_errors_name_their_cause(devnet: Devnet, state_path: str, tmp_path: Path
         WalletClient(devnet.network_path, state_path, WalletOptions(socks5_proxy="9050"))
     with pytest.raises(WalletError.InvalidArgument, match="direct_peer_count is 0"):
         WalletClient(devnet.network_path, state_path, WalletOptions(direct_peer_count=0))
+    with pytest.raises(WalletError.InvalidArgument, match="minimum_peers is 0"):
+        WalletClient(devnet.network_path, state_path, WalletOptions(minimum_peers=0))
     with pytest.raises(WalletError.InvalidArgument, match="64 hexadecimal digits"):
         WalletClient(devnet.network_path, state_path).confirm("abc")
     with pytest.raises(WalletError.InvalidArgument, match="transaction_ids"):

@@ -175,6 +175,13 @@ test("a first attempt whose write outlasts a timeout or a signal permits no othe
   assert.deepEqual(causes, ["within 10s", "timeout or cancellation", "timeout or cancellation"]);
 });
 
+test("a sync ends at its timeout while the storage does not answer", async () => {
+  const storage = new MemoryStorage();
+  const client = await WalletClient.open(devnet.networkText, { storage });
+  storage.load = () => new Promise(() => {});
+  assert.equal((await client.sync({ timeoutMs: 6000 })).reason, "deadline");
+});
+
 test("a send that another client withdraws before a connection is ready never leaves", async (context) => {
   let isHolding = true;
   const entry = await startEntry(entryNode, (socket) =>

@@ -1,6 +1,6 @@
 //! The stable sends that a wallet has been told about.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{HashMap, HashSet};
 
 use superblock_chain::Hash;
 
@@ -12,7 +12,7 @@ use super::{
 /// The blocks of the stable sends that the wallet already knows. A report includes every other stable send, because a
 /// call that did not return, or that of another process, may have been the last to check it.
 #[derive(Clone, Default)]
-pub struct KnownStableSends(BTreeMap<Hash, Option<BlockId>>);
+pub struct KnownStableSends(HashMap<Hash, Option<BlockId>>);
 
 impl KnownStableSends {
     /// Returns those of `ledger` that a report has shown.
@@ -36,7 +36,7 @@ impl KnownStableSends {
     /// Records the `reported` sends, and drops those that `ledger` no longer has.
     pub fn record_report(&mut self, ledger: &SendLedger, reported: &[SentPayment]) {
         if reported.iter().any(|payment| payment.is_stable) {
-            let stored_ids = BTreeSet::from_iter(ledger.sends.iter().map(|send| send.payment.id));
+            let stored_ids = HashSet::<_>::from_iter(ledger.sends.iter().map(|send| send.payment.id));
             self.0.retain(|id, _| stored_ids.contains(id));
         }
         for payment in reported {

@@ -104,9 +104,10 @@ impl<P: Platform> Wallet<P> {
         continuation: Option<Decision<P>>,
         interruption: &Flag,
     ) -> Result<AttemptResult<P>, ClientError> {
+        // A slow storage is no suspension, which would renew the timeout.
+        self.refresh_state(deadline).await;
         let (start, mut progress) = (self.get_time(), Progress::default());
         self.report_progress(progress);
-        self.refresh_state(deadline).await;
         state_cache.load_state(self.store.as_deref())?;
         let mut state = state_cache.state.clone();
         let list = self.get_list_rules().select_list(&state);

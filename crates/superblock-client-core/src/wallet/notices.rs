@@ -64,12 +64,12 @@ impl<P: Platform> Wallet<P> {
     /// state, and a failure only repeats a notice. `deadline` is a clock reading.
     #[doc(hidden)]
     pub fn save_notices(&self, deadline: Duration) {
-        if let Some(store) = &self.store
-            && self.has_unsaved_notices.swap(false, Ordering::Relaxed)
-            && matches!(store.read_contents(), Ok(FileContents::Valid(_)))
-            && store.has_unsaved_changes()
-        {
-            self.update_sends_now(deadline, |_| ());
+        let Some(store) = &self.store else { return };
+        if self.has_unsaved_notices.swap(false, Ordering::Relaxed) {
+            if matches!(store.read_contents(), Ok(FileContents::Valid(_))) && store.has_unsaved_changes() {
+                self.update_sends_now(deadline, |_| ());
+            }
+            self.has_unsaved_notices.fetch_or(store.has_unsaved_changes(), Ordering::Relaxed);
         }
     }
 

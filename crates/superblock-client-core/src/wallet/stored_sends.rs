@@ -90,7 +90,8 @@ impl<P: Platform> Queries<'_, P> {
         {
             // A process that is killed during the offer keeps its backoffs.
             let _ = client.update_sends(self.deadline, |_| ()).await;
-            self.run_handler(&mut OfferRun::new(&mut offer, peers, client.create_upload_check())).await?;
+            let check_upload: &(dyn Fn(&[Hash]) -> UploadPermission + Sync) = &client.create_upload_check();
+            self.run_handler(&mut OfferRun::new(&mut offer, peers, check_upload)).await?;
             client.stage_update(|ledger| check.record_acceptances(ledger, &offer));
         }
         Ok(())
