@@ -6,9 +6,12 @@ Found by a model that tested the node and wrote none of it.
 
 **Cause.** It owed a second's worth of batches at its old rate. Each arrived within the 2 s that count as a stall, so the others stayed idle.
 
-**Fix.** When nothing else can be requested, a source loses its requests if an idle one has answered later requests and could have answered all of these three times.
-The two rates were measured at the same time, so a slow local link does not trigger it.
+**Fix.** A source that has worked off its queue for over a second loses it if an idle source could answer all of it twice as fast.
 
-**Test.** `source_that_becomes_slow_does_not_delay_a_short_catch_up`: 23.9 s of simulated time before, and 9.9 s now.
+The first rule also required that nothing else could be requested, and that the idle source had answered a later request. It passed its test, but two of four real runs still took 18.7 and 20.6 s, against 13.1 s without the slow source.
+In the simulation, a source that started at 400 kB/s then took 69.6 s: its slow responses shrank the window, so the others got no request at all. With a factor of three instead of two, that took 15.4 s.
+Six real runs now take 11.8 to 12.1 s.
 
-**Cost.** The abandoned responses still arrive.
+**Test.** `source_that_becomes_slow_does_not_delay_a_short_catch_up`, whose first row took 23.9 s of simulated time before.
+
+**Cost.** The abandoned responses still arrive. If the local link is what became slow, an idle source's old rate can repeat one queue.

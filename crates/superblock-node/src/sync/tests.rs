@@ -228,18 +228,20 @@ async fn colluding_outbound_peers_delay_a_block_by_a_bounded_time() {
 #[tokio::test(start_paused = true)]
 async fn source_that_becomes_slow_does_not_delay_a_short_catch_up() {
     let genesis = create_genesis(300_000);
-    let (node, chain) =
-        (MemoryNode::start(&genesis, UNLIMITED_RATE, |_| {}), mine_blocks(&genesis, 300_000, 0));
-    let peers = [(); 3].map(|()| MockPeer {
-        has_marker: true,
-        round_trip: Duration::from_millis(2),
-        ..create_peer(&chain, true, 100_000)
-    });
-    join_all(peers.iter().map(|peer| node.connect(peer))).await;
-    sleep(Duration::from_secs(2)).await;
-    peers[0].uplink.set_rate(6000);
-    let seconds_without_it = count_header_bytes(300_000) as f64 / 200_000.0;
-    assert_below(Duration::from_secs(2) + node.wait_for_chain(&chain).await, 1.4 * seconds_without_it);
+    let chain = mine_blocks(&genesis, 300_000, 0);
+    // The faster it starts, the more batches it owes.
+    for (initial_rate, milliseconds) in [(100_000, 2000), (400_000, 500)] {
+        let node = MemoryNode::start(&genesis, UNLIMITED_RATE, |_| {});
+        let (round_trip, fast_duration) = (Duration::from_millis(2), Duration::from_millis(milliseconds));
+        let peers =
+            [(); 3].map(|()| MockPeer { has_marker: true, round_trip, ..create_peer(&chain, true, 100_000) });
+        peers[0].uplink.set_rate(initial_rate);
+        join_all(peers.iter().map(|peer| node.connect(peer))).await;
+        sleep(fast_duration).await;
+        peers[0].uplink.set_rate(6000);
+        let seconds_without_it = count_header_bytes(300_000) as f64 / 200_000.0;
+        assert_below(fast_duration + node.wait_for_chain(&chain).await, 1.4 * seconds_without_it);
+    }
 }
 
 #[tokio::test(start_paused = true)]

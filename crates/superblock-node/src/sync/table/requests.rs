@@ -61,7 +61,7 @@ impl Download {
             .flatten()
     }
 
-    /// Abandons all requests after a stall, and fills the window.
+    /// Abandons all requests after a stall, or those of a much slower source, and fills the window.
     pub fn send_requests(&mut self, context: &mut Context) {
         if self.get_stall_time(context).is_some_and(|time| time <= context.now) {
             self.pacer.record_stall(context.now);
@@ -72,13 +72,6 @@ impl Download {
                 self.abandon_requests(peer_id);
             }
         }
-        if self.list_open_requests().next().is_none()
-            && let Some(&SentRequest { peer_id, time, .. }) =
-                self.sources.find_overtaken_request(&context.peers, context.now)
-        {
-            self.sources.record_wasted_time(&context.peers, peer_id, context.now - time);
-            self.abandon_requests(peer_id);
-        }
         if let Some((_, peer_id)) = self.plan_probe(context).filter(|(time, _)| *time <= context.now) {
             // The short response updates the peer's round trip.
             let [_, index] = [1, MAXIMUM_HASH_COUNT].map(|count| {
@@ -87,6 +80,17 @@ impl Download {
             self.pacer.record_probe(index, context.now);
             context.get_peer_mut(peer_id).failed_probe_count += 1;
         }
+        self.fill_window(context);
+        if let Some(&SentRequest { peer_id, time, .. }) =
+            self.sources.find_overtaken_request(&context.peers, context.now)
+        {
+            self.sources.record_wasted_time(&context.peers, peer_id, context.now - time);
+            self.abandon_requests(peer_id);
+            self.fill_window(context);
+        }
+    }
+
+    fn fill_window(&mut self, context: &mut Context) {
         while !self.is_ending {
             let choose_source = |request| {
                 let byte_count = match &request {

@@ -19,8 +19,8 @@ const MAXIMUM_QUEUE_DURATION: Duration = Duration::from_secs(1);
 const MAXIMUM_QUEUE_FACTOR: u64 = 16;
 /// A source at one of its limits is awaited if the others are this many times slower. They would hold up the later blocks.
 const BUSY_FACTOR: u32 = 2;
-/// A source loses its requests once an idle one could have answered all of them this many times since the oldest was sent.
-const OVERTAKING_FACTOR: u32 = 3;
+/// A source loses its requests once an idle one could answer all of them this many times in the time that it has taken or needs.
+const OVERTAKING_FACTOR: u32 = 2;
 /// A repair does not know which peers have its blocks, so it asks inbound ones last.
 const REPAIR_HANDICAP: Duration = Duration::from_secs(600);
 
@@ -162,20 +162,20 @@ impl Sources {
         self.requests.iter().filter(|sent| !sent.is_abandoned)
     }
 
-    /// Returns the oldest awaited request, if an idle source has shown meanwhile that it is much faster than that request's.
-    /// The slow source's responses may be just frequent enough to prevent a stall.
+    /// Returns the oldest awaited request, if its source works off a long queue much more slowly than an idle one would.
+    /// Its responses may be just frequent enough to prevent a stall.
     pub fn find_overtaken_request(&self, peers: &Peers, now: Instant) -> Option<&SentRequest> {
         let oldest = self.list_awaited_requests().next()?;
+        let slow_source = self.members.get(&oldest.peer_id)?;
+        slow_source.response_time.filter(|time| *time > oldest.time + MAXIMUM_QUEUE_DURATION)?;
         let queue = self.list_awaited_requests().filter(|sent| sent.peer_id == oldest.peer_id);
         let byte_count = queue.map(|sent| sent.expected_byte_count).sum();
+        let duration = (now - oldest.time).max(slow_source.estimate_duration(byte_count));
         let is_faster = |id: PeerId| {
             let (peer, source) = (&peers[&id], &self.members[&id]);
             peer.pending_weight == 0
                 && source.sample_byte_count >= SAMPLE_BYTE_COUNT
-                && source.response_time.is_some_and(|time| time > oldest.time + MAXIMUM_QUEUE_DURATION)
-                && now
-                    > oldest.time
-                        + OVERTAKING_FACTOR * (peer.round_trip + source.estimate_duration(byte_count))
+                && duration > OVERTAKING_FACTOR * (peer.round_trip + source.estimate_duration(byte_count))
         };
         self.list_candidates(peers, &oldest.request).any(is_faster).then_some(oldest)
     }
