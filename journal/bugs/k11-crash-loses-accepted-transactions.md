@@ -12,4 +12,7 @@ A downgraded node of 0.4.0 renamed the pool to `*.corrupt`. `restore`, the downg
 **Tests.** `accepted_transactions_survive_each_kill`, `restore_leaves_the_queued_transactions_in_the_format_of_release_0_4_0`, `journal_keeps_each_pending_local_transaction_and_stays_short`, `journal_has_no_refused_transaction_and_survives_an_incomplete_write`,
 `recovered_transactions_survive_a_crash_from_before_their_reorg_and_after_their_overflow_file`.
 
+**Still open.** A crash between a reorg's commit and the write of its overflow files loses the replaced transactions beyond 16 MiB. Those files would have to precede the commit, up to 1 GiB of
+them, although the new chain may hold most. Expected failure: `replaced_transactions_beyond_the_pool_space_survive_a_crash_during_their_reorg`.
+
 **Cost.** One flush for each `POST`, and a second copy of those transactions on the disk.

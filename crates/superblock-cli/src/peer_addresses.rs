@@ -136,10 +136,11 @@ pub fn complete_members(
     Ok(completed_members)
 }
 
-/// Returns `list`, the contents of `signed`. If an earlier release has signed it, the roles of `network` still apply.
+/// Returns `list`, the contents of `signed`, with the roles that a wallet with `network` uses. Before the first release, the
+/// publisher's own list is no replay, so it can remove a whole role.
 pub fn inherit_roles(mut list: PeerList, signed: &SignedPeerList, network: &NetworkFile) -> PeerList {
-    if !signed.has_role_commitment() {
-        list.roles = network.roles.clone();
+    if network.minimum_list_version > 0 || !signed.has_role_commitment() {
+        list.roles = network.select_roles(&list, signed);
         list.roles.remove_peers(&list.peers);
     }
     list

@@ -47,6 +47,19 @@ fn first_monitors_of_a_released_network_file_need_the_last_list() {
 }
 
 #[test]
+fn monitors_that_the_network_file_has_added_to_the_last_list_outlast_the_next_release_and_edit() {
+    let (workspace, [peer, monitor, other_peer, ..]) = create_workspace();
+    let command = "network-file --network network.toml --output network.toml --peer-list peers.toml";
+    workspace.run_command(&format!("{SIGN_COMMAND} --peer {peer}"), 0);
+    workspace.run_command(&format!("{command} --monitor {monitor}"), 0);
+    assert_eq!(workspace.run_json(command, 0)["monitor_count"], 1);
+    workspace.run_command(&format!("{SIGN_COMMAND} --add {other_peer}"), 0);
+    assert_eq!(read_ports(&workspace), json!([[1, 3], [2], []]));
+    workspace.run_command(&format!("{SIGN_COMMAND} --remove {monitor}"), 0);
+    assert_eq!(workspace.run_json(command, 0)["monitor_count"], 0);
+}
+
+#[test]
 fn edits_and_rotations_keep_the_roles_and_print_the_changes() {
     let (workspace, [first, second, monitor, entry, third]) = create_workspace();
     workspace.run_command(

@@ -509,6 +509,16 @@ fn recovered_transactions_survive_a_crash_from_before_their_reorg_and_after_thei
 }
 
 #[test]
+#[should_panic(expected = "K11: ")]
+fn replaced_transactions_beyond_the_pool_space_survive_a_crash_during_their_reorg() {
+    let directory = TestDirectory::new();
+    let transactions = (0..1100).map(|index| create_transaction(index, 16 << 10));
+    restart_pool(&directory).pool.reserve_recovery_space(transactions, |_| true).unwrap();
+    let transaction_count = restart_pool(&directory).pool.transaction_gauge.get();
+    assert!(transaction_count == 1100, "K11: {transaction_count} of 1100 transactions remain");
+}
+
+#[test]
 fn unreadable_overflow_file_is_retried_and_delays_no_other() {
     let (directory, Fixture { pool, chain, .. }) = (TestDirectory::new(), Fixture::new(0));
     let transactions = [0, 1].map(|index| create_transaction(index, 256));
