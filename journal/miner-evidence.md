@@ -15,7 +15,7 @@ The miner asks whether its disk is known to be old. `restore` leaves the empty f
 |---|---|---|
 | restored | every voter | waits for the operator, who has just run `restore` |
 | not restored | over half of the voters, itself included if listed, and 60 s for the rest | mines after 64 s |
-| without known peers, not restored | the blocks of a peer that was ready, with more work, when it connected | |
+| without known peers | the blocks of a peer that was ready, with more work, when it connected | |
 
 ## Options
 
@@ -28,7 +28,7 @@ These were compared by argument, and against the cases of both bugs.
 | Discount a voter that was seen with less work. | A new node downloads 20,000 blocks between two polls, and a restart of the miner forgets it. Inbound connections show it in time, but have no key, so anybody could discount every voter. |
 | A peer states where it got its tip. | It needs a new message, and nodes of 0.4.0 and 0.5.0 would state nothing. |
 | Listen for longer than 4 s. | The link can be down for longer still. |
-| Without known peers, only `trusted_tip`. | A miner that lost its disk, and whose followers bring the blocks at once, would wait although nothing is in doubt. |
+| Without known peers, only `trusted_tip`. | A miner that lost its disk, and whose followers bring the blocks at once, would wait although it has caught up. Tried for restored miners: in `restored_miner_without_peers_reverses_payment` the wallet then got `unknown` for its payment. |
 | Any newer blocks release such a miner. | A new node with a slightly later copy of the history would. It is not ready before it meets the miner. |
 | Wait only after `restore`. | A lone miner that is installed again from the original history would still reverse payments. |
 

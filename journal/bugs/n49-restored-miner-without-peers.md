@@ -7,7 +7,7 @@ If it knew two unreachable peers, two new nodes released it after 60 s. Cases: `
 
 **Cause.** With no known peer, "all known peers have answered" held at once. And any two ready peers replaced the remembered ones, although their readiness rested on the miner's own tip.
 
-**Fix.** [The rules](../miner-evidence.md) count only evidence that cannot come from the miner. Without known peers it waits for `trusted_tip`. Strangers replace no remembered peer, and a miner
+**Fix.** [The rules](../miner-evidence.md) count only evidence that cannot come from the miner. Without known peers it waits for `trusted_tip`, or for the blocks of a peer that was ready without it. Strangers replace no remembered peer, and a miner
 remembers no new peer before it has been ready. `restore` leaves the file `node.restored`, with which a miner needs every voter.
 
 **Tests.** `miner_that_knows_no_peer_awaits_the_operator_although_new_nodes_follow_it_and_it_restarts`, `ready_peers_replace_the_majority_unless_the_node_is_a_miner`, `restored_miner_needs_every_voter`.

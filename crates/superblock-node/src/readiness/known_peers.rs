@@ -8,7 +8,7 @@
 //! |---|---|
 //! | a miner with a restored directory | every voter, because any of them may have its tip from this miner |
 //! | another miner | over half of the voters, itself included if it is listed |
-//! | the same, without voters | the blocks of a peer that was ready with more work when it connected |
+//! | any miner without voters | the blocks of a peer that was ready with more work when it connected |
 //! | a node that does not mine | over half of the voters, or a ready listed peer, or two ready peers instead of remembered voters |
 //!
 //! From then on a miner waits `minority_timeout` for the other voters, and a restored one for all known peers. Otherwise one pass
@@ -224,8 +224,7 @@ impl KnownPeers {
     ) -> bool {
         let Answers { heard_voter_count, has_finished_pass, witnessed_work, .. } = self.answers;
         if self.voter_count == 0 {
-            let has_witness = witnessed_work.is_some_and(|work| work <= state.tip.block.work);
-            return state.is_tip_recent || (has_witness && !self.is_restored);
+            return state.is_tip_recent || witnessed_work.is_some_and(|work| work <= state.tip.block.work);
         }
         self.has_awaited_minority(heard_voter_count >= self.count_required_voters(rules), rules, timer)
             || self.has_heard_all_peers()

@@ -476,7 +476,7 @@ fn miner_with_an_old_tip_awaits_inbound_peers_and_their_claims() {
 fn miner_with_an_old_tip_and_no_known_peer_needs_the_blocks_of_a_peer_that_was_ready_without_it() {
     for (claimed_work, status, is_restored, expected) in [
         (TIP_WORK + 36, SyncStatus::Ready, false, Some(LISTENING_SECONDS)),
-        (TIP_WORK + 36, SyncStatus::Ready, true, None),
+        (TIP_WORK + 36, SyncStatus::Ready, true, Some(LISTENING_SECONDS)),
         (TIP_WORK + 36, SyncStatus::Settled, false, None),
         (TIP_WORK + 37, SyncStatus::Ready, false, None),
         (TIP_WORK, SyncStatus::Ready, false, None),
