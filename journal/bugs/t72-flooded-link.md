@@ -12,7 +12,7 @@ without monitors the fork won. Case: `flooded_link_gives_lighter_fork`. In anoth
 
 **Fix.** Both parts apply only without attestations and without `supporter_count`, where a hostile peer can block a sync anyway.
 
-1. An answer is no control if it took over 200 ms, and over twice the lowest round trip of an idle link, while foreign bytes may have occupied the link for half of that time. Foreign bytes are unrequested ones at
+1. An answer is no control if it took over 200 ms while foreign bytes may have occupied the link for half of that time. Foreign bytes are unrequested ones at
    the call's sockets, and on Linux all that the interfaces receive beyond the call's own. The case now gives 6 refusals of 6, and its control 6 honest tips.
 2. A machine whose pending connect the wallet has closed gets the time of one that completed it, until it refuses a connect.
 
@@ -26,11 +26,12 @@ without monitors the fork won. Case: `flooded_link_gives_lighter_fork`. In anoth
 | Keep abandoned connects open | The kernel then repeats their SYNs at an overloaded node, which abandoning them prevents. |
 
 **Found in the fix**, by a model that tested it and wrote none of it. The first version assumed a link of 400 kbit/s, and a flood of a 160 kbit/s link passed. The time of foreign bytes now comes from the best rate that
-the link has shown in the call, like that of its own bytes.
+the link has shown in the call, like that of its own bytes. That version also accepted an answer within twice the lowest round trip of the idle link. A hostile peer delayed its first answer by 220 ms, then
+started the flood, and the fork won in 6 of 6 syncs. Peers choose every round trip that the wallet measures, so that exception is gone.
 
 **Tests.** Those of `tests/rule/floods.rs` in the verifier, and `bytes_of_the_loopback_interface_and_of_the_call_are_not_foreign`.
 
-**Cost.** Without monitors, a dead peer causes a refusal on a Linux device that receives other traffic throughout the sync, at half of the sync's own rate or 200 kbit/s, and is over 200 ms from every peer. After an abandoned connect or an outage, a peer that drops
+**Cost.** Without monitors, a dead peer or replica causes a refusal on a Linux device that receives other traffic throughout the sync, at half of the sync's own rate or 200 kbit/s, and is over 200 ms from every peer. So does a flooding peer on such a link, on any system. After an abandoned connect or an outage, a peer that drops
 all packets costs up to 13 s instead of 4.
 
 **What remains.** Two floods still look exactly like a dead peer, which is [T8](t8-overloaded-honest-peer.md): one through a queue shorter than 200 ms, and one that reaches no socket of the call on a system that hides its

@@ -56,12 +56,12 @@ async fn every_block_of_the_history_is_confirmed_by_one_peer_with_shared_nodes()
 #[tokio::test(start_paused = true)]
 async fn further_peers_are_asked_only_for_unproven_payments() {
     let network = TestNetwork::new(8);
-    let (present, absent) = (list_ids("main", [7, 2000, STABLE_HEIGHT]), list_ids("absent", [7]));
+    let (present, absent) = (list_ids("main", [7, 2000, TIP_HEIGHT]), list_ids("absent", [7]));
     let ids = [present[0], absent[0], present[1], present[0], present[2]];
     let report = network.open_client().confirm_many(&ids, TIMEOUT).await.unwrap();
     use PaymentStatus::*;
     assert_eq!(list_statuses(&report), [Confirmed, NotFound, Confirmed, Confirmed, Confirmed]);
-    assert_eq!((count_id_requests(&network, &present), count_id_requests(&network, &absent)), (3, 8));
+    assert_eq!((count_id_requests(&network, &present), count_id_requests(&network, &absent)), (1 + 1 + 8, 8));
     assert_eq!((report.payments[1].asked_peer_count, report.payments[1].answered_peer_count), (8, 8));
 }
 

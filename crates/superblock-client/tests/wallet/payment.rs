@@ -351,7 +351,7 @@ async fn two_of_24_peers_that_withhold_or_delay_payment_answers_delay_at_most_tw
     let reactions = [|| Reaction::Ignore, || Reaction::AnswerAfter(Duration::from_secs(7))];
     for (branch, height, expected, milliseconds) in [
         ("main", STABLE_HEIGHT, PaymentStatus::Confirmed, 600),
-        ("main", TIP_HEIGHT - 5, PaymentStatus::Confirmed, 1000),
+        ("main", TIP_HEIGHT - 5, PaymentStatus::Confirmed, 800),
         ("absent", TIP_HEIGHT - 5, PaymentStatus::NotFound, 1000),
     ] {
         let fast_duration = Duration::from_millis(milliseconds);

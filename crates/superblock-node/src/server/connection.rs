@@ -348,10 +348,7 @@ impl Session<'_> {
         while let Some(bytes) = self.queued_requests.pop_front() {
             let request = decode(&bytes)?;
             if self.promotion.is_some()
-                && !matches!(
-                    request,
-                    Request::Claim | Request::Details | Request::SignedClaim { .. } | Request::Pending { .. }
-                )
+                && !matches!(request, Request::Claim | Request::Details | Request::SignedClaim { .. })
             {
                 if let Request::Update { .. } = request {
                     messages

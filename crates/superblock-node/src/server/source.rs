@@ -48,7 +48,14 @@ impl NodeSource {
     /// Takes the current snapshot, and retains its tip for the clients that hear of it.
     pub(super) fn load(server: &Arc<Server>) -> Self {
         let snapshot = server.node.load_snapshot();
-        let prover = server.tips.retain_tip(&snapshot, Instant::now());
+        let prover = match server.stalls.is_stalled() {
+            // Adding the caches to a prover reads its tip from the disk.
+            true => {
+                server.tips.retain_prover(snapshot.shared_prover(), Instant::now());
+                snapshot.shared_prover().clone()
+            }
+            false => server.tips.retain_tip(&snapshot, Instant::now()),
+        };
         Self { server: server.clone(), snapshot, prover }
     }
 

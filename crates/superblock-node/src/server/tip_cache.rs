@@ -93,7 +93,7 @@ impl TipCache {
         now.duration_since(entry.renewed_at) >= self.retention
     }
 
-    fn retain_prover(&self, prover: &Arc<Prover>, now: Instant) {
+    pub(super) fn retain_prover(&self, prover: &Arc<Prover>, now: Instant) {
         let mut entries = self.entries.lock();
         entries.insert(shorten_hash(&prover.tip().hash), Entry { prover: prover.clone(), renewed_at: now });
         if entries.len() as u64 > RETAINED_TIP_LIMIT + count_served_ancestors(&**prover.view()) {

@@ -162,7 +162,10 @@ impl Workers {
             loop {
                 let start_time = Instant::now();
                 let is_cold = index.is_none() || server.is_disk_slow(start_time);
-                let classes: &[Class] = if is_cold {
+                let classes: &[Class] = if index.is_none() || server.stalls.is_stalled() {
+                    // The relay may be blocked too, so wallets must find another entry.
+                    &[Class::Claim, Class::RepeatedClaim, Class::Handshake]
+                } else if is_cold {
                     &[Class::Claim, Class::RepeatedClaim, Class::Hello, Class::Handshake]
                 } else {
                     &Class::ALL

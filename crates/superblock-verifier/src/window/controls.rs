@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use super::{LinkClock, PROMPT_ANSWER_DURATION};
+
 /// A round trip may exceed the lowest by this much without delaying a timeout.
 pub(super) const JITTER_TOLERANCE: Duration = Duration::from_millis(50);
 
@@ -25,6 +27,18 @@ pub struct SendStamp {
     pub(super) time: Duration,
     pub(super) run_time: Duration,
     pub(super) flood_duration: Duration,
+}
+
+impl SendStamp {
+    /// Returns whether an answer that arrives now may have waited behind a flood.
+    ///
+    /// A flood fills the queue in front of the phone, which then drops the honest peer's packets. The flooder's own peers get theirs
+    /// through by repeating them, so their answers show nothing. They also choose the round trip, so the limit does not grow with that.
+    pub(super) fn may_follow_flood(&self, clock: &LinkClock) -> bool {
+        let delay = clock.run_time().saturating_sub(self.run_time);
+        delay > PROMPT_ANSWER_DURATION
+            && 2 * clock.flood_duration().saturating_sub(self.flood_duration) >= delay
+    }
 }
 
 /// The control request that one timer needs next. All times are link times.

@@ -7,17 +7,13 @@
 
 mod clock;
 mod controls;
-mod floods;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use self::controls::{ControlLimits, ControlSeries, JITTER_TOLERANCE};
 pub use self::{
     clock::{CLOCK_POLL_INTERVAL, LinkClock, SUSPENSION_THRESHOLD},
     controls::{Carrier, DueControl, SendStamp},
-};
-use self::{
-    controls::{ControlLimits, ControlSeries, JITTER_TOLERANCE},
-    floods::FloodCheck,
 };
 
 /// The datagrams of a full attempt.
@@ -40,10 +36,6 @@ const RETRY_TOLERANCE: Duration = Duration::from_millis(250);
 
 /// An overloaded node keeps a handshake queued for longer. A proxy or a load balancer without a backend closes it sooner.
 const MINIMUM_QUEUE_DURATION: Duration = Duration::from_secs(1);
-
-fn compute_prompt_duration(round_trip: Option<Duration>) -> Duration {
-    PROMPT_ANSWER_DURATION.max(2 * round_trip.unwrap_or_default())
-}
 
 /// Why a connection has ended. None of these is authenticated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -198,7 +190,6 @@ pub struct Timeouts {
     /// Whether any node has answered by UDP or TCP.
     has_direct_answer: bool,
     has_had_outage: bool,
-    flood_check: FloodCheck,
     /// Whether the monitors' floor protects the sync against an unheard peer.
     has_floor: bool,
 }
@@ -340,8 +331,7 @@ impl Timeouts {
         }
         self.has_answers[carrier as usize] = true;
         self.machines.entry(endpoint).or_default().has_replied = true;
-        let is_queued = self.flood_check.is_answer_queued(&self.clock, stamp);
-        if is_queued && self.awaits_overloaded_machines && !self.has_floor {
+        if self.awaits_overloaded_machines && !self.has_floor && stamp.may_follow_flood(&self.clock) {
             return Vec::new();
         }
         let (now, mut outage_ids) = (self.clock.now(), Vec::new());
@@ -613,7 +603,7 @@ impl Timeouts {
     /// Received bytes stop the clock for as long as a slow link would need for them, so on a fast link a
     /// modest flood could stop it for good. A prompt answer shows that the flood has built no queue.
     pub fn record_answer(&mut self, id: RequestId) {
-        let limit = compute_prompt_duration(self.round_trip);
+        let limit = PROMPT_ANSWER_DURATION.max(2 * self.round_trip.unwrap_or_default());
         let Some(mut timer) = self.timers.remove(&id) else { return };
         timer.update_count(self.clock.now());
         let unused_duration = timer.limit.attempt_duration.saturating_sub(timer.counted_duration);

@@ -81,12 +81,10 @@ fn a_slow_flood_counts_until_the_link_has_shown_a_higher_rate() {
 }
 
 #[test]
-fn answers_within_twice_the_shortest_idle_round_trip_count_during_a_flood() {
-    for (delay, expected) in [(600, true), (601, false)] {
-        let mut driver = start_window(Protection::None).0;
-        [400, 300, 400].into_iter().for_each(|delay| answer_control(&mut driver, delay, 0));
-        assert_eq!(closes_window(&mut driver, delay, FULL_BYTE_RATE), expected, "{delay} ms");
-    }
+fn a_slow_answer_before_the_flood_excuses_no_later_one() {
+    let mut driver = start_window(Protection::None).0;
+    answer_control(&mut driver, 220, 0);
+    assert!(!closes_window(&mut driver, 400, FULL_BYTE_RATE));
 }
 
 #[test]
