@@ -10,7 +10,7 @@ use superblock_wire::{
     Claim, ClaimDetails, Request, Response,
     datagram::Nonce,
     decode,
-    message::{list_named_ancestors, shorten_hash},
+    message::{list_named_ancestors, names_recent_block, shorten_hash},
 };
 
 use super::{DatagramService, SimulatedMonitor, SyncRecord, SyncSetup, relay::RELAY_TIMEOUT};
@@ -22,11 +22,10 @@ const STREAM_PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Returns whether a monitor with the chain of `honest` accepts a complaint about `claim`: it is unready, heavier or on another chain.
 fn is_offence(honest: &Prover, claim: &Claim, details: &ClaimDetails) -> bool {
     let (view, tip) = (honest.view(), honest.tip());
-    let heights = view.consensus().get_stable_height(tip.height)..=tip.height;
     let own_block = (claim.tip.header.height, shorten_hash(&claim.tip.compute_hash()));
-    let mut blocks = list_named_ancestors(view.consensus(), claim, details).into_iter().chain([own_block]);
-    let is_near = blocks.any(|(height, hash)| {
-        heights.contains(&height) && shorten_hash(&view.read_record(height).expect(READABLE).hash) == hash
+    let blocks = list_named_ancestors(view.consensus(), claim, details).into_iter().chain([own_block]);
+    let is_near = names_recent_block(view.consensus(), tip.height, blocks, |(height, hash)| {
+        shorten_hash(&view.read_record(height).expect(READABLE).hash) == hash
     });
     !claim.is_ready || claim.tip.header.work > tip.work || !is_near
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use superblock_chain::{BlockReference, Work};
+use superblock_wire::message::names_recent_block;
 
 use crate::{ClaimRecord, Evidence, TipIndex};
 
@@ -74,9 +75,8 @@ impl Evidence {
     /// adopted without those headers.
     pub fn is_near(&self, leader: TipIndex, claim: &ClaimRecord) -> bool {
         let tip = self.get_tip(leader);
-        let heights = self.consensus.get_stable_height(tip.block.height)..=tip.block.height;
         let blocks = [self.get_tip(claim.tip).to_named_block()].into_iter().chain(claim.ancestors);
-        blocks.filter(|(height, _)| heights.contains(height)).any(|named| {
+        names_recent_block(&self.consensus, tip.block.height, blocks, |named| {
             let is_stated = || self.list_claims(leader).all(|own| own.ancestors.contains(&named));
             named == tip.to_named_block() || tip.check_ancestor(named).unwrap_or_else(is_stated)
         })

@@ -52,6 +52,18 @@ pub fn list_named_ancestors(
     })
 }
 
+/// Returns whether one of the `blocks` that a claim names is among the last k of a tip at `tip_height`, whose chain
+/// `has_block` tests. Wallets and monitors must agree on this rule, or a claim could block the former unmarked.
+pub fn names_recent_block(
+    consensus: &Consensus,
+    tip_height: u64,
+    blocks: impl IntoIterator<Item = (u64, ShortHash)>,
+    has_block: impl FnMut((u64, ShortHash)) -> bool,
+) -> bool {
+    let heights = consensus.get_stable_height(tip_height)..=tip_height;
+    blocks.into_iter().filter(|(height, _)| heights.contains(height)).any(has_block)
+}
+
 /// Returns two heights at most k below `tip_height`, the higher first. They are aligned, so tips
 /// whose heights differ by at most k/3 share one.
 pub fn get_ancestor_heights(consensus: &Consensus, tip_height: u64) -> [u64; 2] {

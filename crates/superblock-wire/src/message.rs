@@ -15,7 +15,7 @@ use crate::{
 pub use crate::{
     claim::{
         Claim, ClaimDetails, ShortHash, get_ancestor_heights, get_parent_heights, list_named_ancestors,
-        shorten_hash,
+        names_recent_block, shorten_hash,
     },
     encoding::{DecodeError, decode, encode},
 };
