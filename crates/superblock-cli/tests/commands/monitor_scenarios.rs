@@ -4,35 +4,40 @@ use serde_json::Value;
 
 use crate::scenario::{run_shipped_scenario, run_small_version};
 
-/// Without marks, 7 stallers of 24 make 97% of the syncs refuse.
+/// A sync that draws a silent peer takes a window of 4 s. The targets' lower limits need idle cores.
+const DELAY_LIMIT_MILLISECONDS: f64 = 4000.0;
+
+/// Asserts the scenario's target for refusals. Without marks, one staller of 24 makes 33% of the syncs refuse, and seven 97%.
 #[track_caller]
-fn assert_most_syncs_verify(report: &Value) {
+fn assert_refusal_target(report: &Value, share_limit: f64) {
     let phase = &report["phases"]["marked"];
-    assert!(
-        phase["sync_count"].as_u64().unwrap() > 0 && phase["undecided_share"].as_f64().unwrap() < 0.5,
-        "{phase}"
-    );
+    assert!(phase["sync_count"].as_u64().unwrap() >= 50, "{phase}");
+    assert!(phase["undecided_share"].as_f64().unwrap() <= share_limit, "{phase}");
 }
 
 #[test]
 fn peers_that_turn_hostile_and_forge_complaints_are_excluded() {
-    assert_most_syncs_verify(&run_small_version("monitors-mixed.toml", 60_000));
+    assert_refusal_target(&run_small_version("monitors-mixed.toml", 60_000), 0.01);
 }
 
 #[test]
 #[cfg(target_os = "linux")]
 fn complaints_exclude_peers_that_stall_only_phones() {
-    assert_most_syncs_verify(&run_small_version("monitors-phones-only.toml", 5000));
+    assert_refusal_target(&run_small_version("monitors-phones-only.toml", 5000), 0.01);
 }
 
 #[test]
 fn dead_peers_are_excluded_while_a_monitor_is_dead() {
-    assert_most_syncs_verify(&run_small_version("monitors-dead-peers.toml", 5000));
+    let report = run_small_version("monitors-dead-peers.toml", 5000);
+    assert_refusal_target(&report, 0.0);
+    // Without marks, 57% of the syncs draw one of the two dead peers.
+    let phase = &report["phases"]["marked"];
+    assert!(phase["p99_ms"].as_f64().unwrap() < DELAY_LIMIT_MILLISECONDS, "{phase}");
 }
 
 #[test]
 fn one_compromised_monitor_stops_no_phone() {
-    assert_most_syncs_verify(&run_small_version("monitors-compromised.toml", 5000));
+    assert_refusal_target(&run_small_version("monitors-compromised.toml", 5000), 0.0);
 }
 
 #[test]
