@@ -77,6 +77,11 @@ impl Complaint {
         Self { peer: shorten_key(key), seed, relay_path: relayed.map(|relayed| relayed.path.clone()), signed }
     }
 
+    /// Returns whether the claim has come through a relay, and so has no known tips.
+    pub fn is_relayed(&self) -> bool {
+        self.relay_path.is_some()
+    }
+
     /// Returns the claim if the peer with `key` and `signing_key` made it for the nonce of [`Self::seed`], on the network
     /// with `genesis`. The caller checks that one of the seed's challenges is recent.
     pub fn verify(

@@ -59,11 +59,11 @@ pub(super) async fn get_status(State(state): State<Arc<HttpState>>) -> Json<Stat
     })
 }
 
-/// Returns the status of `/health`, and its first line.
+/// Returns the status of `/health`, and its first line. A rolling restart must wait until a monitor attests.
 pub(crate) fn describe_readiness(node: &crate::NodeHandle) -> (StatusCode, String) {
     match node.find_unready_reason(&node.load_snapshot()) {
-        None => (StatusCode::OK, "ready".to_owned()),
-        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "syncing".to_owned()),
+        None if !node.monitor().is_unready() => (StatusCode::OK, "ready".to_owned()),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, "syncing".to_owned()),
     }
 }
 

@@ -6,13 +6,13 @@ use superblock_chain::{Consensus, Work};
 use superblock_proof::Prover;
 use superblock_wire::{
     Claim, ClaimDetails,
-    message::{ShortHash, list_named_ancestors, shorten_hash},
+    message::{ShortHash, list_named_ancestors, names_recent_block, shorten_hash},
 };
 
 /// How long a tip is remembered after the next one has replaced it. A complaint is about half as old at most.
 const MEMORY_DURATION: Duration = Duration::from_secs(60);
-/// The time that a block may take from the monitor to an honest peer.
-const PROPAGATION_DELAY: Duration = Duration::from_secs(1);
+/// The time that a block may take between the monitor and an honest peer.
+pub(super) const PROPAGATION_DELAY: Duration = Duration::from_secs(1);
 /// How long a peer may lack a new block after it has claimed the monitor's tip.
 pub(super) const LAG_TOLERANCE: Duration = Duration::from_secs(3);
 
@@ -121,13 +121,12 @@ impl RecentChain {
     /// after k / 3 further blocks, as an honest fork of that depth does by its higher aligned ancestor.
     fn is_near(&self, claim: &Claim, details: &ClaimDetails, due_time: Duration) -> bool {
         let (own_block, ancestors) = (name_tip(claim), list_named_ancestors(&self.consensus, claim, details));
-        let names_recent_block = |tip: &RecentTip| {
+        let stays_near = |tip: &RecentTip| {
             let height = tip.height + self.consensus.suffix_length() / 3;
-            let heights = self.consensus.get_stable_height(height)..=height;
-            ancestors.iter().any(|block| heights.contains(&block.0) && tip.contains_block(block))
+            names_recent_block(&self.consensus, height, ancestors, |block| tip.contains_block(&block))
         };
         self.list_tips_since(due_time.saturating_sub(LAG_TOLERANCE)).any(|tip| tip.contains_block(&own_block))
-            || self.list_tips_since(due_time).any(names_recent_block)
+            || self.list_tips_since(due_time).any(stays_near)
     }
 
     /// Compares a claim that was signed after `earliest_time` with the chain of that time and of all later ones.

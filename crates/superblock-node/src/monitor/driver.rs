@@ -9,7 +9,7 @@ use std::{
 use superblock_chain::Work;
 use superblock_wire::PublicKey;
 use tokio::{
-    task::JoinSet,
+    task::{JoinError, JoinSet},
     time::{MissedTickBehavior, interval, timeout},
 };
 
@@ -25,8 +25,20 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// A wallet gives a round of its audit as long.
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Gives the node the role that its list assigns to `local_key`. Runs until the future is dropped.
-pub(crate) async fn run_monitor(
+/// Gives the node the role that its list assigns to `local_key`, and follows the list until the future is dropped. The first
+/// role applies on return, because `/health` depends on it.
+pub(crate) fn run_monitor(
+    node: NodeHandle,
+    local_key: PublicKey,
+    machines: ListedMachines,
+    source_ip: Option<IpAddr>,
+) -> impl Future<Output = ()> {
+    let list = node.peer_list().subscribe_active_list().borrow().clone();
+    adopt_list(&node, &list, &local_key);
+    drive_judge(node, local_key, machines, source_ip)
+}
+
+async fn drive_judge(
     node: NodeHandle,
     local_key: PublicKey,
     machines: ListedMachines,
@@ -41,15 +53,18 @@ pub(crate) async fn run_monitor(
     loop {
         let is_tick = tokio::select! {
             Ok(()) = lists.changed() => {
-                list = lists.borrow_and_update().clone();
-                adopt_list(&node, &list, list.find_role(&local_key) == Some(Role::Monitor));
-                probes = prober.start_probes(local_key);
+                let previous_list = std::mem::replace(&mut list, lists.borrow_and_update().clone());
+                adopt_list(&node, &list, &local_key);
+                // A reload must not discard the probes that are about to time out.
+                if list != previous_list {
+                    probes = prober.start_probes(local_key);
+                }
                 false
             }
             _ = ticks.tick(), if node.monitor().is_active() => true,
             Ok(()) = snapshots.changed(), if node.monitor().is_active() => false,
-            Some(Err(error)) = probes.join_next() => std::panic::resume_unwind(error.into_panic()),
-            Some(Err(error)) = audits.join_next() => std::panic::resume_unwind(error.into_panic()),
+            Some(Err(error)) = probes.join_next() => return resume_panic(error),
+            Some(Err(error)) = audits.join_next() => return resume_panic(error),
         };
         let snapshot = node.load_snapshot();
         let Some((mut state, now)) = node.monitor().lock_state() else { continue };
@@ -60,10 +75,15 @@ pub(crate) async fn run_monitor(
         let actions = state.judge.poll_actions(node.is_ready(&snapshot), now);
         state.marks = state.judge.select_marks(now);
         state.check_counts.clear();
-        let is_ready = state.judge.is_ready(now);
+        let (is_ready, has_stale_tip) = (state.judge.is_ready(now), state.judge.has_stale_tip());
         drop(state);
         if std::mem::replace(&mut was_ready, is_ready) != is_ready {
             tracing::info!(is_ready, unix_micros = now.as_micros() as u64, "monitor_status_changed");
+            if has_stale_tip {
+                tracing::warn!(
+                    "the monitor does not attest, because it cannot download the tip of most peers by TCP"
+                );
+            }
         }
         for action in actions {
             match action {
@@ -82,7 +102,15 @@ pub(crate) async fn run_monitor(
     }
 }
 
-fn adopt_list(node: &NodeHandle, list: &ActiveList, is_monitor: bool) {
+/// Returns only if the task was cancelled, which the shutdown of the runtime does.
+fn resume_panic(error: JoinError) {
+    if let Ok(payload) = error.try_into_panic() {
+        std::panic::resume_unwind(payload);
+    }
+}
+
+fn adopt_list(node: &NodeHandle, list: &ActiveList, local_key: &PublicKey) {
+    let is_monitor = list.find_role(local_key) == Some(Role::Monitor);
     let (monitor, snapshot) = (node.monitor(), node.load_snapshot());
     let mut state = monitor.state.lock();
     let now = monitor.read_time();

@@ -19,7 +19,7 @@ use superblock_wire::{
 };
 
 use super::{
-    chain::{LAG_TOLERANCE, NamedBlock, Position, RecentChain, name_tip},
+    chain::{LAG_TOLERANCE, NamedBlock, PROPAGATION_DELAY, Position, RecentChain, name_tip},
     marks::{Cause, Mark, MarkHistory, Severity, Status},
 };
 
@@ -28,6 +28,10 @@ const FAILURE_LIMIT: Duration = Duration::from_secs(3);
 const FAILURE_PERIOD: Duration = Duration::from_secs(600);
 /// The time in which the monitor must obtain a claimed tip, or a heavier one.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A monitor that has lacked the tips of most peers for this long gives no ready attestation.
+const STALE_TIP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The unserved claims of one mark that must all arrive to shorten it. Later ones reach no wallet, because the key is excluded.
+const OVERDUE_CLAIM_LIMIT: usize = 4;
 /// After this time without a claimed tip, the node connects to the claimant.
 const DIAL_DELAY: Duration = Duration::from_millis(300);
 /// The time between two such connects doubles between these, until the claimant has served a tip.
@@ -121,6 +125,8 @@ struct PeerState {
     reported_status: Option<Status>,
     /// The version in the peer's last direct claim.
     list_version: Option<u64>,
+    /// Whether that claim was ready.
+    is_ready: bool,
     /// The last signed claim by [`Carrier`]. A relayed one counts for UDP.
     answer_times: [Duration; 2],
     /// The last probe without an answer.
@@ -137,6 +143,8 @@ struct PeerState {
     offence_time: Duration,
     /// The last offence with the cause that the *down* mark states, and that cause.
     stated_cause: Option<(Duration, Cause)>,
+    /// Whether the *down* mark is for an offence that the peer can hide from the probes, which then show no recovery.
+    has_concealed_offence: bool,
     /// The last direct claim that was [`Position::Current`].
     current_time: Duration,
     /// The disjoint intervals of failed time since the last offence.
@@ -149,6 +157,9 @@ struct PeerState {
     ahead_since: Option<Duration>,
     next_dial_time: Duration,
     dial_backoff: Duration,
+    /// The unserved claims of the *down* mark, and the history before the first of them.
+    overdue_claims: Vec<HeavierClaim>,
+    earlier_history: MarkHistory,
     audited_claim: Option<HeavierClaim>,
     /// The claims that have failed an audit too, with the times of those results.
     unserved_tips: Vec<(HeavierClaim, Duration)>,
@@ -157,13 +168,12 @@ struct PeerState {
 impl PeerState {
     fn record_offence(&mut self, cause: Cause, severity: Severity, now: Duration) {
         let is_kept = |&(time, stated): &(Duration, Cause)| {
-            stated != cause
-                && now < time + CAUSE_DURATION
-                && stated.blocks_wallets() >= cause.blocks_wallets()
+            stated != cause && now < time + CAUSE_DURATION && stated.get_impact() <= cause.get_impact()
         };
         let (time, cause) = self.stated_cause.filter(is_kept).unwrap_or((now, cause));
         self.stated_cause = Some((time, cause));
         self.history.mark_down(cause, severity, now);
+        self.has_concealed_offence |= severity == Severity::Concealed;
         self.failures.clear();
         (self.failure_time, self.offence_time) = (now, now);
     }
@@ -191,6 +201,41 @@ impl PeerState {
     fn is_failing(&self, now: Duration) -> bool {
         now < self.failure_time + FAILING_DURATION
             || self.heavier_claims.iter().any(|claim| now >= claim.receipt_time + DIAL_DELAY)
+    }
+
+    fn is_heard(&self, now: Duration) -> bool {
+        self.answer_times.iter().any(|time| now < *time + HEARING_DURATION)
+    }
+
+    /// Marks the key for `claim`, which is not served in time. With a first mark of 10 s, stallers that take turns would each get
+    /// a second turn, so the mark is long until the tip arrives.
+    fn record_overdue_claim(&mut self, claim: HeavierClaim, severity: Severity, now: Duration) {
+        if self.overdue_claims.is_empty() {
+            self.earlier_history = self.history;
+        }
+        self.overdue_claims.extend((self.overdue_claims.len() < OVERDUE_CLAIM_LIMIT).then_some(claim));
+        let severity = if severity == Severity::Ordinary { Severity::Concealed } else { severity };
+        self.record_offence(Cause::UnservedClaim, severity, now);
+    }
+
+    /// On a fast chain, the monitor overtakes a tip that only wallets are shown before its timeout. Adds the time for which it
+    /// was withheld.
+    fn record_overtaken_claims(&mut self, chain: &RecentChain, severity: Severity, now: Duration) {
+        let is_overtaken = |claim: &&HeavierClaim| {
+            claim.is_complaint
+                && claim.work <= chain.get_work()
+                && now > claim.receipt_time + PROPAGATION_DELAY
+                && !chain.contains_block(&claim.tip)
+        };
+        if let Some(&claim) = self.heavier_claims.iter().find(is_overtaken) {
+            let severity = self.rate_complaint(claim.earliest_time, severity);
+            self.record_failure(
+                Cause::UnservedClaim,
+                (claim.receipt_time + PROPAGATION_DELAY, now),
+                severity,
+                now,
+            );
+        }
     }
 
     fn accepts_heavier_claim(&self, work: Work) -> bool {
@@ -229,17 +274,22 @@ impl PeerState {
         }
     }
 
-    /// Settles the claims that `chain` has reached.
-    fn remove_served_claims(&mut self, chain: &RecentChain, now: Duration) {
+    /// Settles the claims that `chain` has reached. If it `has_jumped`, their tips may be among the skipped blocks.
+    fn remove_served_claims(&mut self, chain: &RecentChain, has_jumped: bool, now: Duration) {
+        let is_served = |claim: &mut HeavierClaim| {
+            claim.work <= chain.get_work() && (has_jumped || chain.contains_block(&claim.tip))
+        };
+        if self.overdue_claims.extract_if(.., is_served).count() > 0 && self.overdue_claims.is_empty() {
+            self.history.restore_down_series(&self.earlier_history, now);
+            self.has_concealed_offence = false;
+        }
+        self.ahead_since = self.ahead_since.filter(|_| !has_jumped);
         if self.heavier_claims.iter().any(|claim| chain.contains_block(&claim.tip)) {
             (self.ahead_since, self.next_dial_time, self.dial_backoff) = Default::default();
         }
         self.heavier_claims.retain(|claim| claim.work > chain.get_work());
         let tip_count = self.unserved_tips.len();
         self.unserved_tips.retain(|(claim, _)| !chain.contains_block(&claim.tip));
-        if tip_count > 0 && self.unserved_tips.is_empty() {
-            self.history.shorten_down_mark();
-        }
         // The miner of an orphaned tip follows the winner. The *down* mark stays, because a staller can do that too.
         self.unserved_tips.retain(|(claim, time)| {
             claim.work > chain.get_work() || self.current_time <= *time || now >= *time + ORPHANING_PERIOD
@@ -257,7 +307,7 @@ impl PeerState {
             mark,
             since: mark
                 .map_or(self.history.get_end_time().max(self.listing_time.unwrap_or(now)), |mark| mark.since),
-            is_heard: self.answer_times.iter().any(|time| now < *time + HEARING_DURATION),
+            is_heard: self.is_heard(now),
             is_failing: self.is_failing(now),
         }
     }
@@ -279,6 +329,12 @@ pub(super) struct Judge {
     severity: Severity,
     /// The last poll at which most peers were failing.
     widespread_time: Duration,
+    /// By [`Carrier`], the last poll at which it did not work.
+    outage_times: [Duration; 2],
+    /// The last poll at which most peers were ahead. The monitor's own download is then at fault, so no claim is unserved.
+    lag_time: Duration,
+    /// Whether that has lasted for [`STALE_TIP_TIMEOUT`].
+    has_stale_tip: bool,
 }
 
 impl Judge {
@@ -297,6 +353,9 @@ impl Judge {
             poll_time: now,
             severity: Severity::Ordinary,
             widespread_time: Duration::ZERO,
+            outage_times: Default::default(),
+            lag_time: Duration::ZERO,
+            has_stale_tip: false,
         }
     }
 
@@ -316,10 +375,13 @@ impl Judge {
 
     pub fn update_chain(&mut self, prover: &Prover, now: Duration) {
         let has_jumped = self.chain.update_tip(prover, now);
+        let is_judged = self.has_judged_since(now.saturating_sub(SERVICE_TIMEOUT), now)
+            && now >= self.lag_time + SERVICE_TIMEOUT;
         for peer in self.peers.values_mut() {
-            peer.remove_served_claims(&self.chain, now);
-            // The claimed tips may be among the skipped blocks.
-            peer.ahead_since = peer.ahead_since.filter(|_| !has_jumped);
+            if is_judged && !has_jumped {
+                peer.record_overtaken_claims(&self.chain, self.severity, now);
+            }
+            peer.remove_served_claims(&self.chain, has_jumped, now);
         }
     }
 
@@ -331,6 +393,32 @@ impl Judge {
         2 * self.list_peers().filter(|(_, peer)| predicate(peer)).count() > self.listed_count
     }
 
+    /// Returns whether most peers answer on `carrier`. Otherwise the monitor's own link may be the cause of a silence.
+    fn has_working_carrier(&self, carrier: Carrier, now: Duration) -> bool {
+        self.has_majority(|peer| now < peer.answer_times[carrier as usize] + carrier.get_interval() * 5 / 4)
+    }
+
+    /// Returns whether `carrier` has worked throughout a probe. Older answers alone would hide the first seconds of an outage.
+    fn is_silence_credible(&self, carrier: Carrier, start_time: Duration, now: Duration) -> bool {
+        let answers = self.list_peers().filter(|(_, peer)| peer.answer_times[carrier as usize] > start_time);
+        self.has_working_carrier(carrier, now)
+            && self.outage_times[carrier as usize] < start_time
+            && 4 * answers.count() > self.listed_count
+    }
+
+    /// Returns whether most peers are ready, and have claimed tips for `duration` that the monitor lacks.
+    fn has_lagged_for(&self, duration: Duration, now: Duration) -> bool {
+        self.has_majority(|peer| {
+            peer.is_ready
+                && peer.is_heard(now)
+                && peer.ahead_since.is_some_and(|since| now >= since + duration)
+        })
+    }
+
+    pub fn has_stale_tip(&self) -> bool {
+        self.has_stale_tip
+    }
+
     /// Returns whether the monitor has judged without interruption from `start_time` until `now`.
     fn has_judged_since(&self, start_time: Duration, now: Duration) -> bool {
         self.judging_since.is_some_and(|since| since <= start_time) && now < self.poll_time + PAUSE_DURATION
@@ -338,14 +426,17 @@ impl Judge {
 
     /// Returns whether the monitor's attestations are ready, provided that its node is.
     pub fn is_ready(&self, now: Duration) -> bool {
-        self.has_judged_since(now, now) && self.judged_duration >= DETECTION_PERIOD
+        self.has_judged_since(now, now) && self.judged_duration >= DETECTION_PERIOD && !self.has_stale_tip
     }
 
     /// Returns why `claim` would block or delay a wallet whose winner is the monitor's tip, unless it is ahead of that tip.
     fn find_cause(&self, claim: &Claim, known_tips: &[KnownTip], position: Position) -> Option<Cause> {
         let names_heavier_tip = known_tips.iter().any(|tip| tip.work > self.chain.get_work());
+        let is_drained =
+            matches!(known_tips, [entry] if entry.to_process_id().is_some()) && position != Position::Distant;
         match position {
             _ if !claim.is_ready && names_heavier_tip => Some(Cause::UnservedKnownTip),
+            _ if !claim.is_ready && is_drained => Some(Cause::Drained),
             _ if !claim.is_ready => Some(Cause::Unready),
             Position::Behind => Some(Cause::Behind),
             Position::Distant => Some(Cause::OtherChain),
@@ -369,12 +460,9 @@ impl Judge {
                 (claim, details, position, self.find_cause(&claim, known_tips, position))
             },
         );
-        // Unless most peers answer on this carrier, the monitor's own link may be the cause of a silence.
-        let control_duration = carrier.get_interval() * 5 / 4;
         let is_judged = self.has_judged_since(start_time, now);
-        let is_counted = is_judged
-            && (answer.is_some()
-                || self.has_majority(|peer| now < peer.answer_times[carrier as usize] + control_duration));
+        let is_counted =
+            is_judged && (answer.is_some() || self.is_silence_credible(carrier, start_time, now));
         let Some(peer) = self.peers.get_mut(key).filter(|peer| peer.listing_time.is_some()) else {
             return true;
         };
@@ -391,6 +479,7 @@ impl Judge {
             }
             Some((claim, details, position, cause)) => {
                 (peer.answer_times[carrier as usize], peer.list_version) = (now, Some(details.list_version));
+                peer.is_ready = claim.is_ready;
                 peer.ahead_since = matches!(position, Position::Ahead | Position::Overtaken)
                     .then(|| peer.ahead_since.unwrap_or(now));
                 match position {
@@ -399,7 +488,8 @@ impl Judge {
                     _ => {}
                 }
                 // On a fast chain the monitor overtakes each false tip in time, but the peer always has a new one.
-                let stays_ahead = peer.ahead_since.is_some_and(|since| now >= since + SERVICE_TIMEOUT);
+                let stays_ahead =
+                    peer.ahead_since.is_some_and(|since| now >= since.max(self.lag_time) + SERVICE_TIMEOUT);
                 let is_tolerated = cause == Some(Cause::Behind) && now < peer.current_time + LAG_TOLERANCE;
                 let cause = stays_ahead.then_some(Cause::UnservedClaim).or(cause.filter(|_| !is_tolerated));
                 (cause, Carrier::Udp.get_timeout())
@@ -468,6 +558,15 @@ impl Judge {
         }
     }
 
+    /// Returns whether `signed` could block a wallet only by its known tips.
+    pub fn has_harmless_tip(&self, signed: &SignedClaim, earliest_time: Duration) -> bool {
+        let (claim, details) = signed.get_unverified_claim();
+        !matches!(
+            self.chain.locate_claim(&claim, &details, earliest_time),
+            Position::Ahead | Position::Distant
+        )
+    }
+
     /// Returns whether a complaint about `signed` would change anything. The caller checks this before the signature.
     pub fn accepts_complaint(
         &self,
@@ -508,7 +607,10 @@ impl Judge {
         let Some(peer) = self.peers.get_mut(key).filter(|_| is_accepted) else { return };
         match cause.filter(|_| position != Position::Ahead) {
             // An honest restart can be too short for the probes to see, so an unready claim shows no concealment.
-            Some(cause) if !claim.is_ready => peer.record_offence(cause, self.severity, now),
+            Some(cause) if !claim.is_ready => {
+                peer.has_concealed_offence |= peer.anomaly_time < earliest_time;
+                peer.record_offence(cause, self.severity, now);
+            }
             Some(cause) => peer.record_offence(cause, peer.rate_complaint(earliest_time, self.severity), now),
             None => peer.add_heavier_claim(&claim, earliest_time, true, now),
         }
@@ -527,8 +629,6 @@ impl Judge {
         if !has_passed && is_counted && peer.silence_time < claim.earliest_time {
             peer.unserved_tips.retain(|(_, time)| now < *time + FAULTY_PERIOD);
             peer.unserved_tips.push((claim, now));
-            // With a first mark of 10 s, stallers that take turns would each get a second turn.
-            peer.history.mark_down(Cause::UnservedClaim, Severity::Concealed, now);
             if peer.unserved_tips.len() >= FAULTY_CLAIM_COUNT {
                 peer.history.mark_faulty(now);
             }
@@ -539,8 +639,16 @@ impl Judge {
     pub fn poll_actions(&mut self, is_node_ready: bool, now: Duration) -> Vec<Action> {
         let is_paused = now >= self.poll_time + PAUSE_DURATION;
         let previous_time = std::mem::replace(&mut self.poll_time, now);
-        let is_heard =
-            self.has_majority(|peer| peer.answer_times.iter().any(|time| now < *time + HEARING_DURATION));
+        let is_heard = self.has_majority(|peer| peer.is_heard(now));
+        for carrier in [Carrier::Udp, Carrier::Tcp] {
+            if !self.has_working_carrier(carrier, now) {
+                self.outage_times[carrier as usize] = now;
+            }
+        }
+        if self.has_lagged_for(PROPAGATION_DELAY, now) {
+            self.lag_time = now;
+        }
+        self.has_stale_tip = self.has_lagged_for(STALE_TIP_TIMEOUT, now);
         let judging_since = self.judging_since.filter(|_| !is_paused).unwrap_or(now);
         self.judging_since = (is_node_ready && is_heard).then_some(judging_since);
         let interval = (previous_time.max(self.judging_since.unwrap_or(now)), now);
@@ -574,16 +682,15 @@ impl Judge {
                 peer.ahead_since = None;
                 continue;
             }
+            if self.lag_time == now && oldest_claim.is_some() {
+                peer.history.prolong_down_mark(now);
+            }
+            let start_time = judging_since.max(self.lag_time);
             if let Some(claim) =
-                oldest_claim.filter(|claim| now >= claim.receipt_time.max(judging_since) + SERVICE_TIMEOUT)
+                oldest_claim.filter(|claim| now >= claim.receipt_time.max(start_time) + SERVICE_TIMEOUT)
             {
                 peer.heavier_claims.remove(0);
-                let severity = if claim.is_complaint {
-                    peer.rate_complaint(claim.earliest_time, self.severity)
-                } else {
-                    self.severity
-                };
-                peer.record_offence(Cause::UnservedClaim, severity, now);
+                peer.record_overdue_claim(claim, self.severity, now);
                 let is_new = peer.unserved_tips.last().is_none_or(|(_, time)| claim.earliest_time > *time);
                 if is_new && peer.audited_claim.is_none() && peer.history.get_status() != Status::Faulty {
                     peer.audited_claim = Some(claim);
@@ -597,6 +704,8 @@ impl Judge {
             }
             if peer.history.remove_expired(now) {
                 peer.failures.clear();
+                peer.overdue_claims.clear();
+                peer.has_concealed_offence = false;
             }
             let status = peer.history.get_status();
             if peer.reported_status.replace(status).unwrap_or(Status::Healthy) != status {
@@ -611,19 +720,20 @@ impl Judge {
         self.list_peers().map(|(key, peer)| peer.create_report(*key, now)).collect()
     }
 
-    /// Returns the marks for an attestation, in the order in which a wallet excludes them. Keys that still fail come first, and
-    /// in both groups those that make wallets refuse. A wallet excludes at most two fifths of the list, so beyond that number
+    /// Returns the marks for an attestation, in the order in which a wallet excludes them. Keys that may still fail come
+    /// first, and in both groups the worst impact. A wallet excludes at most two fifths of the list, so beyond that number
     /// the keys that have stopped failing are left out, the one with the oldest failure first.
     pub fn select_marks(&self, now: Duration) -> Marks {
         let mut peers =
             Vec::from_iter(self.list_peers().filter(|(_, peer)| peer.history.get_mark().is_some()));
-        let is_urgent =
-            |peer: &PeerState| peer.history.get_status() == Status::Faulty || peer.is_failing(now);
+        let is_urgent = |peer: &PeerState| {
+            peer.history.get_status() == Status::Faulty || peer.has_concealed_offence || peer.is_failing(now)
+        };
         // All monitors order the urgent keys alike.
         peers.sort_by_key(|(_, peer)| {
-            let is_blocking = peer.history.get_mark().is_some_and(|mark| mark.cause.blocks_wallets());
+            let impact = peer.history.get_mark().map(|mark| mark.cause.get_impact());
             let recovery_time = (!is_urgent(peer)).then_some(Reverse(peer.failure_time));
-            (peer.history.get_status(), recovery_time.is_some(), !is_blocking, recovery_time)
+            (peer.history.get_status(), recovery_time.is_some(), impact, recovery_time)
         });
         let urgent_count = peers.iter().filter(|(_, peer)| is_urgent(peer)).count();
         let mut marks = Marks::default();

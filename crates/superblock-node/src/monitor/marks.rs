@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 const HOUR: Duration = Duration::from_secs(3600);
 /// How long a first *down* mark outlasts its last offence.
 const FIRST_DOWN_DURATION: Duration = Duration::from_secs(10);
+/// The marks that begin with a drain and count as no repeat, until a decay period has passed without any mark. A drained peer
+/// can still delay the wallets that ask it directly, so there is a limit.
+const UNCOUNTED_DRAIN_LIMIT: u32 = 3;
 
 /// What a monitor says of a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +39,8 @@ pub(crate) enum Cause {
     SilentTcp,
     #[error("most peers cannot relay a current claim of it")]
     NotRelayed,
+    #[error("it is not ready, and knows of no heavier tip")]
+    Drained,
     #[error("it is not ready")]
     Unready,
     #[error("it is not ready, and names a heavier tip that nobody serves")]
@@ -48,10 +53,29 @@ pub(crate) enum Cause {
     UnservedClaim,
 }
 
+/// What a peer does to a wallet that draws it, the worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Impact {
+    Refusal,
+    /// A refusal if the peer has not heard the network's tip, or does not serve its own.
+    PossibleRefusal,
+    Delay,
+    Replacement,
+}
+
 impl Cause {
-    /// Returns whether a wallet that draws such a peer refuses. The other causes delay it.
+    /// Returns whether every wallet that draws such a peer refuses.
     pub fn blocks_wallets(self) -> bool {
-        matches!(self, Self::UnservedClaim | Self::UnservedKnownTip)
+        self.get_impact() == Impact::Refusal
+    }
+
+    pub(super) fn get_impact(self) -> Impact {
+        match self {
+            Self::UnservedClaim | Self::UnservedKnownTip => Impact::Refusal,
+            Self::Unready | Self::OtherChain => Impact::PossibleRefusal,
+            Self::SilentUdp | Self::SilentTcp | Self::NotRelayed | Self::Behind => Impact::Delay,
+            Self::Drained => Impact::Replacement,
+        }
     }
 
     pub fn get_code(self) -> &'static str {
@@ -59,7 +83,7 @@ impl Cause {
             Self::SilentUdp => "silent_udp",
             Self::SilentTcp => "silent_tcp",
             Self::NotRelayed => "not_relayed",
-            Self::Unready => "unready",
+            Self::Drained | Self::Unready => "unready",
             Self::UnservedKnownTip => "unserved_known_tip",
             Self::Behind => "behind",
             Self::OtherChain => "other_chain",
@@ -71,10 +95,10 @@ impl Cause {
 /// How an offence changes the duration of a *down* mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Severity {
-    /// Most peers fail too, so the cause is the network or the monitor. A new mark is a first one, and counts as no repeat.
+    /// The cause is the network or the monitor, as when most peers fail too. A new mark is a first one, and counts as no repeat.
     Widespread,
     Ordinary,
-    /// Only wallets have seen it, or the peer has failed an audit and can stop at will. Nothing would renew a short mark.
+    /// Only wallets have seen it, or the peer has withheld a tip and can stop at will. Nothing would renew a short mark.
     Concealed,
 }
 
@@ -94,6 +118,9 @@ struct Series {
     mark: Option<Mark>,
     /// The marks that count towards the next one's duration.
     count: u32,
+    /// The marks that began with a drain and are not in `count`.
+    #[serde(default)]
+    drain_count: u32,
     /// When the last mark ended.
     end_time: Duration,
 }
@@ -132,8 +159,16 @@ impl Series {
         }
     }
 
+    fn get_drain_count(&self, rules: &SeriesRules, now: Duration) -> u32 {
+        if self.mark.is_some() || now < self.end_time + rules.decay_period { self.drain_count } else { 0 }
+    }
+
     fn record_offence(&mut self, rules: &SeriesRules, cause: Cause, severity: Severity, now: Duration) {
-        let is_counted = self.mark.is_none() && severity != Severity::Widespread;
+        let is_new = self.mark.is_none() && severity != Severity::Widespread;
+        self.drain_count = self.get_drain_count(rules, now);
+        let is_exempt = is_new && cause == Cause::Drained && self.drain_count < UNCOUNTED_DRAIN_LIMIT;
+        self.drain_count += u32::from(is_exempt);
+        let is_counted = is_new && !is_exempt;
         let least_count = if severity == Severity::Concealed { 2 } else { 0 };
         self.count = (self.get_count(rules, now) + u32::from(is_counted)).clamp(least_count, MAXIMUM_COUNT);
         let mark =
@@ -187,6 +222,7 @@ impl MarkHistory {
     pub fn is_empty(&self, now: Duration) -> bool {
         self.get_mark().is_none()
             && self.down.get_count(&DOWN_RULES, now) + self.faulty.get_count(&FAULTY_RULES, now) == 0
+            && self.down.get_drain_count(&DOWN_RULES, now) == 0
     }
 
     /// Marks the key as *down*, or renews that mark.
@@ -198,12 +234,12 @@ impl MarkHistory {
         self.faulty.record_offence(&FAULTY_RULES, Cause::UnservedClaim, Severity::Ordinary, now);
     }
 
-    /// Makes the *down* mark of failed audits a first one, because their tips have arrived.
-    pub fn shorten_down_mark(&mut self) {
-        if let Some(mark) = self.down.mark.as_mut().filter(|mark| mark.cause == Cause::UnservedClaim) {
-            mark.until = mark.until.saturating_sub(mark.duration) + FIRST_DOWN_DURATION;
-            (mark.duration, self.down.count) = (FIRST_DOWN_DURATION, self.down.count.min(1));
-        }
+    /// Takes back the *down* offences since `earlier`, because their tips have arrived. The key stays marked like after a first one.
+    pub fn restore_down_series(&mut self, earlier: &Self, now: Duration) {
+        let Some(mark) = self.down.mark else { return };
+        self.down = earlier.down;
+        self.down.mark.get_or_insert(Mark { until: now, duration: FIRST_DOWN_DURATION, ..mark });
+        self.prolong_down_mark(now);
     }
 
     /// Removes a *faulty* mark whose failed audits have turned out to be wrong.

@@ -1,13 +1,14 @@
 //! The monitor role: a node whose list names it as a monitor probes every peer, and attests its tip with the keys that wallets
 //! should not draw. `journal/monitor-marks.md` has the reasons for these rules.
 //!
-//! **Probes.** Each machine is asked for a claim about once a second by UDP, with the priority of relays, and every 4 s by TCP.
+//! **Probes.** Each machine is asked for a claim about once a second by UDP, with the priority of relays, and every 4 s by TCP,
+//! unless the host has no route to it.
 //! A probe fails if it has no answer, or if the claim is unready, lacks a block that the monitor has had for 1 s, or names no
 //! recent block. Each peer is also asked to relay the others' claims. A key fails while over half of the listed peers answer
 //! without a good claim of it, so a minority of relays can neither frame nor shield it.
 //!
 //! **Heavier claims.** The node connects to a peer whose tip it lacks. A claim is *unserved* if the node has not reached its work
-//! within 3 s.
+//! within 3 s, unless most peers are ahead too.
 //!
 //! **Complaints.** A wallet forwards a signed claim that has blocked it. It counts if a challenge shows it to be at most 30 s old
 //! and at least 2 s newer than the key's last offence, the monitor has judged since, and it is heavier, unready or on another chain.
@@ -18,12 +19,13 @@
 //! | *down* | 3 s of failed probes within 10 minutes, an unserved claim, or a complaint | 10 s, then 10 minutes, then doubling to 6 hours |
 //! | *faulty* | three unserved claims that each fail an audit, while the peer answers every probe | 1 hour, then doubling to 7 days |
 //!
-//! A complaint about a ready or heavier claim that no probe confirms, and such a failed audit, start at 10 minutes. A mark counts
+//! A complaint about a ready claim that no probe confirms starts at 10 minutes. So does an unserved claim, which is taken back if
+//! its tip arrives. Three marks that begin with a drain count as no repeat. A mark counts
 //! as no repeat, and no audit counts, while most peers fail or have missed a probe in the last minute. A *faulty* mark is revoked if
 //! the node obtains those tips later, or overtakes them within 10 minutes and the peer follows. Marks and repeat counts outlast a restart and a change of the list.
 //!
 //! **Readiness.** The monitor judges only while its node is ready and it hears over half of the peers, in any signed claim.
-//! Its attestations are ready under the same conditions, once it has judged for 5 s.
+//! Its attestations are ready under the same conditions, once it has judged for 5 s, unless it has lacked the tips of most peers for 10 s.
 //!
 //! `judge`, `marks`, `chain` and `challenges` decide, and perform no I/O. `driver` and `probes` send the requests.
 
@@ -134,7 +136,10 @@ impl ActiveMonitor {
             .challenges
             .find_earliest_time(challenges, &self.monitors, now)
             .ok_or(ComplaintOutcome::Stale)?;
-        if !self.judge.accepts_complaint(&peer.key, &complaint.signed, earliest_time, now) {
+        // A relayed claim does not show whether an unready peer is only drained. A wallet asks it directly.
+        if (complaint.is_relayed() && self.judge.has_harmless_tip(&complaint.signed, earliest_time))
+            || !self.judge.accepts_complaint(&peer.key, &complaint.signed, earliest_time, now)
+        {
             return Err(ComplaintOutcome::Harmless);
         }
         let check_count = self.check_counts.entry(sender).or_default();
@@ -177,6 +182,11 @@ impl Monitor {
     /// Returns whether the node is a monitor.
     pub fn is_active(&self) -> bool {
         self.is_active.load(Relaxed)
+    }
+
+    /// Returns whether the node is a monitor whose attestations are not ready, even if the node is.
+    pub fn is_unready(&self) -> bool {
+        self.is_active() && self.lock_state().is_some_and(|(state, now)| !state.judge.is_ready(now))
     }
 
     /// Returns the state with the time. That is read under the lock, so it never decreases between two holders.
@@ -239,7 +249,7 @@ mod tests {
 
     use superblock_responder::TipSource;
     use superblock_testkit::chains::{build_branch, build_history};
-    use superblock_wire::{KeyPair, NonceSeed, datagram::SignedClaim};
+    use superblock_wire::{KeyPair, NonceSeed, datagram::SignedClaim, relay::RelayBatch};
 
     use super::{judge::Carrier, *};
 
@@ -259,6 +269,23 @@ mod tests {
         monitor.judge.poll_actions(true, now);
         let seed =
             NonceSeed { salt: [0; 16], challenges: vec![monitor.challenges.get_current(now, || [1; 8])] };
+        let (claim, details) = chain.get_claim();
+        let unready = SignedClaim::sign_batch(
+            &Hash::ZERO,
+            &key_pair,
+            Claim { is_ready: false, ..claim },
+            details,
+            &[[0; 16]],
+        )
+        .remove(0);
+        let relayed = RelayBatch::new(&[[0; 16]]).build_reply(0, []);
+        for (relayed, is_accepted) in [(None, true), (Some(&relayed), false)] {
+            let (complaint, sender) = (
+                Complaint::new(&key, seed.clone(), relayed, unready.clone()),
+                Sender::Datagram([10, 0, 0, 3].into()),
+            );
+            assert_eq!(monitor.screen_complaint(sender, &complaint, now).is_ok(), is_accepted);
+        }
         let mut count_checks = |sender, signed: &SignedClaim| {
             let complaint = Complaint::new(&key, seed.clone(), None, signed.clone());
             (0..100).filter(|_| monitor.screen_complaint(sender, &complaint, now).is_ok()).count()

@@ -9,7 +9,10 @@ use std::{
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use superblock_chain::{ChainView, Hash};
-use superblock_net::transport::{self, ByteCounter};
+use superblock_net::{
+    dial::has_route,
+    transport::{self, ByteCounter},
+};
 use superblock_wire::{
     NonceSeed, PeerAddress, PublicKey, Request, Response,
     datagram::{DatagramReply, DatagramRequest, MAXIMUM_DATAGRAM_SIZE, Nonce, SignedClaim, Tag},
@@ -105,14 +108,24 @@ impl Prober {
         tasks
     }
 
-    /// Probes every machine of `peer`. A name without an address is silent.
+    /// Returns the machines of `key` to which this host can send. The lack of a route or of an address is no peer's silence.
+    fn list_routable_machines(&self, key: &PublicKey) -> Vec<ListedMachine> {
+        let mut machines = self.machines.list_machines(key);
+        machines.retain(|machine| {
+            let address = machine.get_address();
+            self.source_ip.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4())
+                && has_route(address.ip(), address.port())
+        });
+        machines
+    }
+
+    /// Probes every routable machine of `peer`. If it has none, only the relays and complaints can mark it.
     async fn probe_peer(self: Arc<Self>, peer: PeerAddress, carrier: Carrier) {
         sleep(carrier.get_interval().mul_f64(rand::random())).await;
         loop {
             let permit = if carrier == Carrier::Tcp { self.open_probes.acquire().await.ok() } else { None };
-            let (start_time, machines) = (Instant::now(), self.machines.list_machines(&peer.key));
-            let probes = (0..machines.len().max(1))
-                .map(|index| self.probe_machine(&peer, machines.get(index), carrier));
+            let (start_time, machines) = (Instant::now(), self.list_routable_machines(&peer.key));
+            let probes = machines.iter().map(|machine| self.probe_machine(&peer, machine, carrier));
             let has_failed = join_all(probes).await.contains(&false);
             drop(permit);
             let delay =
@@ -122,17 +135,12 @@ impl Prober {
     }
 
     /// Returns whether the probe has passed.
-    async fn probe_machine(
-        &self,
-        peer: &PeerAddress,
-        machine: Option<&ListedMachine>,
-        carrier: Carrier,
-    ) -> bool {
+    async fn probe_machine(&self, peer: &PeerAddress, machine: &ListedMachine, carrier: Carrier) -> bool {
         let (monitor, start_time) = (self.node.monitor(), self.node.monitor().read_time());
         let attempt = || async move {
             match carrier {
-                Carrier::Udp => machine?.request_statement(draw_nonce()).await.as_claim().cloned(),
-                Carrier::Tcp => self.fetch_claim(peer, machine?.get_address()).await,
+                Carrier::Udp => machine.request_statement(draw_nonce()).await.as_claim().cloned(),
+                Carrier::Tcp => self.fetch_claim(peer, machine.get_address()).await,
             }
         };
         let answer = repeat_attempts(carrier.get_timeout(), attempt).await;
@@ -183,7 +191,7 @@ impl Prober {
             (Vec::from_iter(keys.iter().filter_map(|key| state.peers.get(&shorten_key(key)).cloned())), now)
         };
         let (nonce, prefixes) = (draw_nonce(), peers.iter().map(|peer| shorten_key(&peer.key)).collect());
-        let mut machines = self.machines.list_machines(&relay);
+        let mut machines = self.list_routable_machines(&relay);
         let machine = (!machines.is_empty() && !peers.is_empty())
             .then(|| machines.swap_remove(rand::random_range(..machines.len())))?;
         let fetch = fetch_relayed_claims(&machine, RelayRequest { nonce, peers: prefixes });

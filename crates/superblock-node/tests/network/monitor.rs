@@ -83,6 +83,7 @@ impl Network {
                 config.network.publisher = Some(publisher.signing_key());
                 config.http_address = Some(([127, 0, 0, 1], 0).into());
                 config.peers.is_discovery_enabled = false;
+                config.peers.source_ip = Some([127, 0, 0, 1].into());
             });
             let mut node = setup.start().await;
             node.setup.config.listen_address = node.address().to_socket_address().unwrap();
@@ -111,7 +112,10 @@ impl Network {
 
     /// Uses the network file, because the mock claims the list version 0.
     fn assign_roles(&self, monitors: &[TestNode]) {
-        let PeerList { peers, roles, .. } = self.create_list(0, monitors);
+        self.configure_list(self.create_list(0, monitors));
+    }
+
+    fn configure_list(&self, PeerList { peers, roles, .. }: PeerList) {
         let network = NetworkFile { peers, roles, ..NetworkFile::new(self.chain.consensus().clone()) };
         for node in self.peers.iter().chain(&self.monitors) {
             node.node.handle().peer_list().set_configured_peers(&network, &[]);
@@ -294,4 +298,30 @@ async fn only_a_fresh_authentic_complaint_about_a_blocking_claim_marks_a_peer() 
     })
     .await;
     wait_for_status(&monitors[2], &mock.address, ("down", &["unserved_claim"])).await;
+}
+
+/// The monitor's source address is of IPv4.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn address_that_the_monitor_cannot_send_to_marks_nobody() {
+    let network = Network::start(1).await;
+    let (mut list, peer) = (network.create_list(0, &network.monitors), network.peers[0].address());
+    let host = superblock_wire::Host::Ip(std::net::Ipv6Addr::LOCALHOST.into());
+    list.peers.push(PeerAddress { host, ..peer.clone() });
+    network.configure_list(list);
+    // This mark takes longer than that of a machine which is silent on both carriers.
+    network.mock.behavior.lock().answers_tcp = false;
+    let mock_key = shorten_key(&network.mock.address.key);
+    let attestation = network.wait_for_attestation(0, |own| own.marks.down.contains(&mock_key)).await;
+    assert_eq!(attestation.marks.down, [mock_key]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_monitor_is_healthy_only_once_it_attests() {
+    let mut network = Network::start(1).await;
+    network.publish_list(1, &network.monitors);
+    let monitor = network.monitors.remove(0).stop().await.start().await;
+    wait_for("/health succeeds", async || (fetch_text(&monitor, "/health").await.0 == 200).then_some(()))
+        .await;
+    let body: Value = serde_json::from_str(&fetch_text(&monitor, "/v1/peers").await.1).unwrap();
+    assert_eq!(body["ready"], true);
 }

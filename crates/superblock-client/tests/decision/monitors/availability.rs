@@ -236,9 +236,8 @@ fn peers_that_lie_only_to_phones_meet_the_target() {
 }
 
 /// Such a peer answers every relay and monitor, whose simulated requests have the default tag or nonce.
-#[test]
-fn peers_that_ignore_only_phones_meet_the_target() {
-    let peer = SimulatedPeer::from_prover(&HONEST)
+fn build_peer_that_ignores_phones() -> SimulatedPeer {
+    SimulatedPeer::from_prover(&HONEST)
         .alter_datagrams(|_, request, actions| match request {
             DatagramRequest::Claim { tag, .. } if *tag == Default::default() => actions,
             _ => Vec::new(),
@@ -246,10 +245,57 @@ fn peers_that_ignore_only_phones_meet_the_target() {
         .alter_responses(|_, request, actions| match request {
             Request::SignedClaim { nonce } if *nonce == [0; 16] => actions,
             _ => vec![Action::StaySilent],
-        });
-    let network = set_up_network(&vec![peer; HOSTILE_COUNT]);
+        })
+}
+
+#[test]
+fn peers_that_ignore_only_phones_meet_the_target() {
+    let network = set_up_network(&vec![build_peer_that_ignores_phones(); HOSTILE_COUNT]);
     assert!(network.monitors.iter().all(|monitor| monitor.down_keys.is_empty()));
     assert_hostile_target([("silent".to_owned(), network)], 100);
+}
+
+#[test]
+#[should_panic(expected = "K26: a second machine that ignores only phones delays their syncs")]
+fn second_machine_that_ignores_only_phones_delays_no_sync() {
+    let peer = SimulatedPeer {
+        replicas: vec![build_peer_that_ignores_phones()],
+        ..SimulatedPeer::from_prover(&HONEST)
+    };
+    let mut tally = Tally::default();
+    tally.add_syncs("second machine", set_up_network(&[peer]), 20);
+    assert!(
+        tally.slowest.0 < HOSTILE_LIMIT,
+        "K26: a second machine that ignores only phones delays their syncs: {tally:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "K25: one dead and one compromised monitor of three make syncs refuse")]
+fn one_dead_and_one_compromised_monitor_of_three_cause_no_refusal() {
+    let refusals = run_with_faulty_monitors(3).refusals;
+    assert!(
+        refusals.is_empty(),
+        "K25: one dead and one compromised monitor of three make syncs refuse: {refusals:?}"
+    );
+}
+
+#[test]
+fn one_dead_and_one_compromised_monitor_of_five_cause_no_refusal() {
+    run_with_faulty_monitors(5).assert_targets(0, HOSTILE_LIMIT);
+}
+
+/// Returns syncs with `monitor_count` monitors, of which one is dead and one attests a huge false tip.
+fn run_with_faulty_monitors(monitor_count: usize) -> Tally {
+    let (mut network, mut tally) = (set_up_network(&[]), Tally::default());
+    network.monitors.resize(monitor_count, SimulatedMonitor::from_prover(&HONEST));
+    network.monitors[0].node = SimulatedPeer::new_silent();
+    network.monitors[1] = SimulatedMonitor {
+        is_compromised: true,
+        ..SimulatedMonitor::from_prover(&build_false_claim(&HONEST, 3000, 1e9))
+    };
+    tally.add_syncs("two faulty monitors", network, 10);
+    tally
 }
 
 #[test]

@@ -451,7 +451,6 @@ fn no_crash_overload_or_lagging_monitor_makes_a_key_faulty() {
             stall(request).filter(|_| request.path != Path::Direct(Carrier::Tcp))
         }),
         ("a slow download from one peer", 1, &|_| claim_tip(&FORKS[1])),
-        ("a slow download while all peers refuse audits", PEER_COUNT, &stall),
     ];
     for (name, peer_count, strategy) in cases {
         let steps = Simulation::start(0).run(120, peer_count, strategy);
@@ -597,7 +596,7 @@ fn saved_mark_from_a_wrong_clock_lasts_no_longer_than_its_duration() {
 }
 
 #[test]
-fn stallers_are_named_before_dead_peers_and_marks_from_complaints_before_recovered_keys() {
+fn stallers_are_named_before_dead_peers_even_if_only_complaints_have_shown_them() {
     let mut simulation = Simulation::start(0);
     simulation.complain(claim_tip(&FORKS[1]), Duration::from_secs(2));
     simulation.run(5, 0, &answer_honestly);
@@ -611,7 +610,7 @@ fn stallers_are_named_before_dead_peers_and_marks_from_complaints_before_recover
         _ => answer_honestly(request),
     });
     let keys = simulation.judge.select_marks(simulation.now).down;
-    assert_eq!(keys[..3], [23, 22, 0].map(|index| shorten_key(&get_key(index))));
+    assert_eq!(keys[..3], [0, 23, 22].map(|index| shorten_key(&get_key(index))));
 }
 
 #[test]
@@ -720,5 +719,112 @@ fn abandoned_tip_is_harmless_only_while_an_honest_peer_may_still_have_it() {
             expected,
             "{seconds} s"
         );
+    }
+}
+
+#[test]
+fn peers_that_make_wallets_refuse_are_named_before_dead_ones() {
+    let answers = [
+        claim_unready(&PROVERS[FIRST_HEIGHT], vec![KnownTip::UNHEARD]),
+        claim_unready(&PROVERS[FIRST_HEIGHT], Vec::new()),
+        claim_tip(&FORKS[0]),
+    ];
+    for answer in answers {
+        let mut simulation = Simulation::start(0);
+        simulation.run(10, 11, &|request| match request.index {
+            0 => claim_drained(request),
+            10 => answer.clone(),
+            _ => None,
+        });
+        let keys = simulation.judge.select_marks(simulation.now).down;
+        assert_eq!([keys[0], keys[10]], [10, 0].map(|index| shorten_key(&get_key(index))));
+    }
+}
+
+#[test]
+fn monitor_that_cannot_obtain_the_tip_of_most_peers_marks_none_and_stops_attesting() {
+    for has_tcp in [true, false] {
+        let mut simulation = Simulation::start(0);
+        let strategy = |request: Request| {
+            claim_tip(&PROVERS[FIRST_HEIGHT + 1 + request.elapsed.as_secs() as usize]).filter(|_| {
+                request.path != Path::Audit && (has_tcp || request.path != Path::Direct(Carrier::Tcp))
+            })
+        };
+        let mut steps = simulation.run(120, PEER_COUNT, &strategy);
+        assert!(!simulation.judge.is_ready(simulation.now));
+        simulation.height += 120;
+        steps.extend(simulation.run(10, 0, &answer_honestly));
+        assert!(simulation.judge.is_ready(simulation.now));
+        assert!(steps.iter().flatten().all(|status| *status == Status::Healthy), "has_tcp {has_tcp}");
+    }
+}
+
+#[test]
+fn short_download_of_the_tip_of_most_peers_interrupts_no_attestation_and_ends_no_mark() {
+    let mut simulation = Simulation::start(0);
+    simulation.run(5, 1, &|_| None);
+    let steps = simulation.run(8, PEER_COUNT, &|request| claim_tip(&FORKS[1]).filter(|_| request.index > 0));
+    assert!(simulation.judge.is_ready(simulation.now));
+    assert_eq!(find_marking_time(&steps, 1), 0.0);
+}
+
+fn claim_drained(request: Request) -> Option<Answer> {
+    claim_unready(&PROVERS[request.height], vec![KnownTip::from_process_id([1; 20])])
+}
+
+#[test]
+fn restarts_after_a_drain_count_as_repeats_only_from_the_fourth_on() {
+    let mut simulation = Simulation::start(0);
+    for (pause_hours, expected_minutes) in [(0, 0), (0, 0), (0, 0), (7, 0), (0, 0), (0, 0), (0, 0), (0, 10)] {
+        simulation.skip_time(Duration::from_secs(3600 * pause_hours));
+        assert!(has_status(&simulation.run(5, 1, &claim_drained), Status::Down));
+        restart_peer(&mut simulation);
+        assert_eq!((simulation.get_remaining_seconds() + 30) / 60, expected_minutes);
+    }
+}
+
+#[test]
+fn staller_that_drops_probes_gets_no_second_turn() {
+    let mut simulation = Simulation::start(0);
+    simulation.run(20, 1, &|request| match request.elapsed.as_secs() {
+        _ if request.path == Path::Audit => None,
+        0..2 => stall(request).filter(|_| request.path != Path::Direct(Carrier::Tcp)),
+        2..4 => None,
+        _ => answer_honestly(request),
+    });
+    assert_eq!(simulation.get_remaining_seconds() / 60, 9);
+}
+
+#[test]
+fn slow_downloads_of_the_monitor_count_as_no_repeat() {
+    for (passes_audits, block_count) in [(true, 1), (false, 1), (true, 100), (false, 100)] {
+        let mut simulation = Simulation::start(0);
+        for _ in 0..3 {
+            let steps = simulation.run(10, 5, &|request| {
+                claim_tip(&PROVERS[request.height + block_count])
+                    .filter(|_| passes_audits || request.path != Path::Audit)
+            });
+            assert!(has_status(&steps, Status::Down));
+            // The tip after a jump is not the claimed one.
+            simulation.height += 2 * block_count;
+            simulation.run(12, 0, &answer_honestly);
+            assert_eq!(simulation.get_mark(), None, "passes_audits {passes_audits}, {block_count} blocks");
+        }
+    }
+}
+
+#[test]
+fn blocks_that_are_shown_only_to_wallets_mark_their_miner_although_each_is_overtaken() {
+    for (is_served, expected_minutes) in [(false, 9), (true, 0)] {
+        let mut simulation = Simulation::start(0);
+        for _ in 0..8 {
+            let height = simulation.height;
+            let withheld = build_branch(&PROVERS[height], height as u64, 1, 9);
+            simulation.complain(claim_tip(if is_served { &PROVERS[height + 1] } else { &withheld }), STEP);
+            simulation.run(2, 0, &answer_honestly);
+            simulation.height += 2;
+            simulation.run(1, 0, &answer_honestly);
+        }
+        assert_eq!(simulation.get_remaining_seconds() / 60, expected_minutes, "is_served {is_served}");
     }
 }

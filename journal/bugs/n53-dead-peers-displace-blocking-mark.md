@@ -1,0 +1,13 @@
+# N53: dead peers displace the mark of a peer that blocks syncs
+
+Found by a model that tested the monitors and wrote none of them.
+
+**Symptom.** Nine peers of 24 were dead, and one was unready and had not heard the network's tip. A wallet excludes nine, and the monitors named the unready one last if its key was the highest. Every sync refused.
+
+**Cause.** Only unserved tips counted as blocking, although an unheard tip and an unserved fork block too. And a peer that lies only to wallets counted as recovered 2 s after its complaint, because its exclusion ends the complaints. So it also came after the dead ones.
+
+**Fix.** Each cause has an impact: refusal, possible refusal, delay, or only a replacement, for a drained peer. A mark for an offence that probes cannot see stays urgent until it ends.
+
+**Cost.** Beyond two fifths of the list, more dead peers are drawn, which delays syncs by a window.
+
+**Tests.** `peers_that_make_wallets_refuse_are_named_before_dead_ones` and `stallers_are_named_before_dead_peers_even_if_only_complaints_have_shown_them`.
