@@ -57,7 +57,10 @@ impl Evidence {
 
     fn count_unopened_blocks(&self, tip: TipIndex, start: &BlockReference) -> usize {
         let tip = self.get_tip(tip);
-        (tip.block.height + 1 - start.height) as usize - tip.opened_blocks.range(start.height..).count()
+        let count =
+            tip.block.height + 1 - start.height - tip.opened_blocks.range(start.height..).count() as u64;
+        // A forged height can exceed the range of a 32-bit platform.
+        usize::try_from(count).unwrap_or(usize::MAX)
     }
 
     /// Returns the number of samples that the bound still needs.

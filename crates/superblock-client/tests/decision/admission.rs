@@ -322,6 +322,36 @@ fn slow_honest_peers_are_not_named_beside_hostile_entries_with_tickets() {
     assert_eq!(failures, [], "(wait, round_trip, deadline, reason)");
 }
 
+/// The near peers set the expected round trip, and each round of the others starts with a connect.
+#[test]
+fn a_distant_honest_majority_is_not_named_beside_a_near_fork_with_tickets() {
+    let hostile = SimulatedPeer::from_queue(&LIGHTER, |now, _| to_duration(900).saturating_sub(now));
+    for round_trip in [800, 1500] {
+        let honest =
+            SimulatedPeer { round_trip: to_duration(round_trip), ..SimulatedPeer::from_prover(&HONEST) };
+        let records = run_syncs(mix_peers(&hostile, &honest), 60, |setup| {
+            shuffle_peers(setup);
+            (setup.options.transport, setup.options.deadline) = (Transport::Streams, to_duration(5000));
+        });
+        for reason in records.into_iter().filter_map(|record| record.outcome.result.err()) {
+            assert!(
+                !matches!(reason, UndecidedReason::SilentHigherClaim { .. }),
+                "{round_trip} ms: {reason:?}"
+            );
+        }
+    }
+}
+
+/// A staller can send the same bytes, and the list's publisher needs its name.
+#[test]
+#[should_panic(expected = "L9: ")]
+fn an_honest_peer_against_a_fork_is_not_named_for_its_ticket() {
+    for record in run_syncs(oppose_peer(build_queueing_peer(60), 7), 10, |_| {}) {
+        let is_named = matches!(record.outcome.result, Err(UndecidedReason::SilentHigherClaim { .. }));
+        assert!(!is_named, "L9: an honest peer is named for its ticket");
+    }
+}
+
 #[test]
 fn a_sync_whose_entry_dies_during_its_wait_draws_with_the_marks() {
     let dying_peer = build_queueing_peer(15).add_outage(Duration::from_secs(5)..Duration::MAX);

@@ -5,7 +5,7 @@ use rand_pcg::Pcg64Mcg;
 use superblock_simulator::{SimulatedPeer, SyncSetup};
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, Fault, ForgedChain, Strategy},
-    chains::build_false_claim,
+    chains::{build_false_claim, build_stored_chain},
 };
 
 use crate::fixture::*;
@@ -49,5 +49,16 @@ fn a_third_of_100_peers_with_distinct_forks_and_false_claims_cost_at_most_200_ki
         let record = SyncSetup { seed, ..create_setup(&HONEST, peers.clone()) }.run_sync();
         assert_adopts_honest_tip(&record);
         assert!(record.count_bytes() <= 200_000, "seed {seed}: {} bytes", record.count_bytes());
+    }
+}
+
+/// No number of samples shows exactly the committed work, so the sync opens every block after the fork.
+#[test]
+fn a_stored_chain_with_exactly_the_winners_work_causes_no_overflow() {
+    for depth in [100, 150, 200] {
+        let mut stored = build_stored_chain(&build_fork(depth, depth + 1));
+        stored.shown_work = HONEST.tip().work;
+        let setup = SyncSetup { stored: Some(stored), ..create_setup(&HONEST, list_peers(&HONEST, 8)) };
+        assert_adopts_honest_tip(&setup.run_sync());
     }
 }

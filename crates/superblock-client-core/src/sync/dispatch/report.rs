@@ -166,7 +166,12 @@ impl SyncState {
             (plan.explain_deadline(self.evidence(), self.clock().elapsed()), self.evidence());
         let UndecidedReason::SilentHigherClaim { peers, .. } = &mut reason else { return reason };
         let timeout = evidence.policy().request_timeout;
-        let minimum_delay = timeout.min(self.options.deadline.saturating_sub(timeout) / 4);
+        let answer_count = evidence.list_drawn_peers().filter(|(_, peer)| peer.has_answered()).count();
+        let minimum_delay = match 2 * peers.len() > answer_count {
+            // One near machine sets the expected round trip, so all distant ones seem slow.
+            true => timeout.saturating_mul(2),
+            false => timeout.min(self.options.deadline.saturating_sub(timeout) / 4),
+        };
         let mut machines = peers
             .iter()
             .flat_map(|peer| self.list_machines(PeerIndex(*peer)))

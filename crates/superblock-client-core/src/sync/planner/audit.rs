@@ -89,7 +89,7 @@ impl Planner<'_> {
             evidence.require_samples(
                 leader,
                 &requirement.start,
-                sample_count + allowance.min(LOW_SCORE_SAMPLE_COUNT),
+                sample_count.saturating_add(allowance.min(LOW_SCORE_SAMPLE_COUNT)),
                 &mut gap,
             );
         }

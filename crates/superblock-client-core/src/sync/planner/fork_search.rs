@@ -70,7 +70,7 @@ impl ForkSearch {
         let (first_size, end_size) = (self.common_height + 2, self.common_height + 1 + self.uncertainty);
         let step = (self.uncertainty.next_power_of_two() / SPLIT_COUNT).max(1);
         if self.uncertainty * 3 <= (self.end_size - self.common_height) * 2 || step == 1 {
-            return (first_size.next_multiple_of(step)..end_size).step_by(step as usize).collect();
+            return (first_size.div_ceil(step)..end_size.div_ceil(step)).map(|index| index * step).collect();
         }
         let shifts = 0..u64::BITS;
         let sizes = shifts
