@@ -108,7 +108,9 @@ impl Evidence {
             Missing::Claims,
         )?;
         require_condition(
-            !self.has_monitors() || self.is_attested() || self.has_heard_all_machines(winner),
+            !self.has_monitors()
+                || self.is_attested()
+                || (self.has_heard_all_machines(winner) && !self.has_unready_peer()),
             Missing::Attestations,
         )?;
         self.check_quorum().map_err(Missing::Quorum)?;

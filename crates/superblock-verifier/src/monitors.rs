@@ -134,10 +134,38 @@ impl Evidence {
         self.count_marks(&self.peers[peer.0]).1 >= self.count_majority()
     }
 
-    /// Returns whether the marks have excluded `peer`, and no majority calls it faulty. It may be on the other side of a partition.
-    pub fn is_down(&self, peer: PeerIndex) -> bool {
-        let peer = &self.peers[peer.0];
-        peer.is_excluded && self.count_marks(peer).0 < self.count_majority()
+    /// Returns the undrawn peers that most of the attestations so far mark, unless a majority of the monitors calls them faulty.
+    pub fn list_down_peers(&self) -> impl Iterator<Item = PeerIndex> {
+        let has_marks = self.list_attestations().any(|attestation| !attestation.marks.down.is_empty());
+        let (peers, attestation_count) =
+            (if has_marks { self.peers() } else { &[] }, self.list_attestations().count());
+        let down_peers = peers.iter().enumerate().filter(move |(_, peer)| {
+            let (faulty_count, mark_count) = self.count_marks(peer);
+            !peer.is_drawn && 2 * mark_count > attestation_count && faulty_count < self.count_majority()
+        });
+        down_peers.map(|(index, _)| PeerIndex(index))
+    }
+
+    /// Returns the monitors that have not answered an unattested sync. Their nodes follow the peers.
+    pub fn list_unheard_monitors(&self) -> impl Iterator<Item = PeerIndex> {
+        let monitors = (self.peers().len()..self.peers.len()).zip(&self.monitors);
+        monitors
+            .filter(|(_, monitor)| !monitor.has_answered && !self.is_attested())
+            .map(|(index, _)| PeerIndex(index))
+    }
+
+    /// Returns whether a drawn peer of the list is unready in its newest answer or in its heaviest claim. It has then learned of a
+    /// heavier chain since it was ready.
+    pub(crate) fn has_unready_peer(&self) -> bool {
+        let mut peers =
+            self.list_drawn_peers().filter(|(_, peer)| !peer.is_delisted && peer.wrong_reply.is_none());
+        peers.any(|(index, _)| {
+            let claims = self.list_peer_claims(index);
+            let heaviest = claims.clone().max_by_key(|claim| self.get_tip(claim.tip).block.work);
+            heaviest.is_some_and(|claim| claim.ready_request.is_none() && !claim.is_inherited)
+                || claims.clone().map(|claim| claim.request).max()
+                    > claims.filter_map(|claim| claim.ready_request).max()
+        })
     }
 
     /// Returns whether the sync is attested, and no attested tip has less than `work`.

@@ -90,6 +90,7 @@ pub struct Verifier {
     lacks_path: bool,
     defers_datagrams: bool,
     overload_deadline: Duration,
+    are_advisory_deadlines_paused: bool,
     /// Draws the nonces and the samples.
     generator: StdRng,
     /// Draws the nonces of control requests, so that their number does not change the samples.
@@ -116,6 +117,7 @@ impl Verifier {
             lacks_path: false,
             defers_datagrams: false,
             overload_deadline: Duration::ZERO,
+            are_advisory_deadlines_paused: false,
             generator: StdRng::from_seed(seed),
             control_generator: StdRng::from_seed(seed.map(|byte| !byte)),
         }

@@ -151,3 +151,15 @@ fn an_honest_peer_wins_against_12_on_a_link_that_resets_half_of_all_connections(
     }
     assert!(reset_count >= 50, "reset_count is {reset_count}");
 }
+
+/// The balancer gives the datagrams and the first connection to a machine on the fork.
+#[test]
+#[should_panic(expected = "K6: ")]
+fn a_heavier_machine_behind_the_same_address_is_heard() {
+    let balancer = SimulatedPeer::from_prover_sequence(vec![LIGHTER.clone(), HONEST.clone()]);
+    let result = create_setup(&HONEST, oppose_peer(balancer, 7)).run_sync().outcome.result;
+    assert!(
+        result.map(|chain| chain.tip()) != Ok(LIGHTER.tip()),
+        "K6: the sync has not heard the heavier machine"
+    );
+}

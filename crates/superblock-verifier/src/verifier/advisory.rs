@@ -93,6 +93,11 @@ impl Verifier {
         }
     }
 
+    /// While `is_paused`, no undrawn machine is late.
+    pub fn pause_advisory_deadlines(&mut self, is_paused: bool) {
+        self.are_advisory_deadlines_paused = is_paused;
+    }
+
     /// Makes the advisory claims of `tip` stand. That can cause a refusal, but no adoption without all the checks.
     pub fn promote_advisory_claims(&mut self, tip: TipIndex) {
         self.evidence.promote_advisory_claims(tip);
@@ -122,7 +127,7 @@ impl Verifier {
         let round_trip = self.timeouts.round_trip().unwrap_or_default();
         let deadlines = machines.filter_map(move |machine| machine.find_deadline(timeout, round_trip));
         deadlines
-            .filter(|_| self.evidence.check_quorum().is_ok())
+            .filter(|_| !self.are_advisory_deadlines_paused && self.evidence.check_quorum().is_ok())
             .map(|(id, time)| (id, time.saturating_add(READ_DELAY)))
     }
 

@@ -5,9 +5,10 @@ use std::{
     time::Duration,
 };
 
-use superblock_verifier::{AdvisoryGap, Endpoint, PeerIndex, RequestId, Round, TipIndex};
+use superblock_verifier::{AdvisoryGap, Endpoint, RequestId, Round, TipIndex};
 
 use super::{
+    link_check::LinkCheck,
     rounds::{count_downloads, is_redundant, select_proof_range},
     state::{Purpose, SyncState},
 };
@@ -32,21 +33,25 @@ const REPEAT_DELAY: Duration = Duration::from_millis(150);
 pub(super) struct AdvisoryRequests {
     /// Whether a quorum has shown that the link works.
     has_had_quorum: bool,
+    link_check: LinkCheck,
     /// The link time at which each tip's first open round was opened.
     round_times: BTreeMap<TipIndex, Duration>,
 }
 
 impl SyncState {
-    /// Selects *down* peers in the random order of the draw, because they may be the other side of a partition.
-    pub(super) fn select_down_peers(&mut self) {
+    /// Selects the machines that may be the other side of a partition: *down* peers in the random order of the draw, and the monitors
+    /// if no relay has reached most of them.
+    pub(super) fn select_advisory_machines(&mut self) {
         let (evidence, is_loaded) = (self.evidence(), self.may_be_loaded());
-        let count = match is_loaded {
-            _ if self.reaches_only_websockets() => 0,
-            true => LOADED_DOWN_PEER_COUNT,
-            false => IDLE_DOWN_PEER_COUNT,
-        };
-        let peers =
-            (0..evidence.peers().len()).map(PeerIndex).filter(|peer| evidence.is_down(*peer)).take(count);
+        if !evidence.has_monitors() || self.reaches_only_websockets() {
+            return;
+        }
+        let (peer_count, monitor_count) =
+            if is_loaded { (LOADED_DOWN_PEER_COUNT, 1) } else { (IDLE_DOWN_PEER_COUNT, usize::MAX) };
+        let peers = evidence
+            .list_down_peers()
+            .take(peer_count)
+            .chain(evidence.list_unheard_monitors().take(monitor_count));
         let machines = peers.flat_map(|peer| self.list_machines(peer).take(DOWN_MACHINE_COUNT));
         for endpoint in Vec::from_iter(machines) {
             self.verifier.await_advisory_claim(endpoint, is_loaded);
@@ -65,7 +70,9 @@ impl SyncState {
         }
     }
 
-    fn list_advisory_requests(&self) -> impl Iterator<Item = (RequestId, Endpoint, Option<TipIndex>)> {
+    pub(super) fn list_advisory_requests(
+        &self,
+    ) -> impl Iterator<Item = (RequestId, Endpoint, Option<TipIndex>)> {
         self.list_requests().filter_map(|(id, entry, purpose)| match purpose {
             Purpose::Advisory { tip, .. } => Some((id, entry.endpoint, tip)),
             _ => None,
@@ -101,12 +108,13 @@ impl AdvisoryRequests {
         let timeout = state.verifier.get_advisory_timeout();
         // An outage that has delayed the quorum may have hidden these answers too, so they get a new request.
         let is_first_quorum = state.has_quorum() && !std::mem::replace(&mut self.has_had_quorum, true);
+        let has_ended_outage = self.link_check.has_ended_outage(state);
         state.cancel_requests(|state, id, purpose| {
             let Purpose::Advisory { tip, .. } = purpose else {
                 return false;
             };
-            let is_outdated =
-                is_first_quorum && state.table.entries()[&id].pending_since + timeout <= state.now();
+            let is_outdated = has_ended_outage
+                || (is_first_quorum && state.table.entries()[&id].pending_since + timeout <= state.now());
             is_outdated
                 || !state.verifier.is_advisory_request(id)
                 || tip.is_some_and(|tip| is_redundant(state, id, tip))
@@ -142,6 +150,12 @@ impl AdvisoryRequests {
                 state.table.send(&mut state.verifier, id, Carrier::Datagram);
             }
         }
+        let start_time =
+            state.list_advisory_requests().map(|(id, ..)| state.table.entries()[&id].pending_since).max();
+        // A hello takes a position in the queue of a busy machine.
+        let check_time = start_time.filter(|_| !state.may_be_loaded()).map(|time| time + REPEAT_DELAY);
+        let is_pending = self.link_check.send_hellos(state, scheduler, check_time);
+        state.verifier.pause_advisory_deadlines(is_pending || !self.has_had_quorum);
     }
 
     /// Each answer costs headers. So a round goes to one claimant of `tip`, and to the others only if it is small or late.
@@ -183,6 +197,7 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
         .max(2 * u32::from(state.get_machine(endpoint).has_local_delay && machine.answered_at.is_none()));
     let gap = plan.advisory.gaps.iter().find(|(other, _)| *other == endpoint).map(|(_, gap)| *gap);
     state.verifier.get_advisory_timeout() * timeout_count
+        + state.table.get_spread_allowance() * u32::from(machine.answered_at.is_some())
         + match gap {
             // Under load, the other side of a partition cannot be told from a staller, and a refusal is the safe result.
             Some(AdvisoryGap::Heavier(_)) if machine.wait_count > 0 && state.has_load_witness(plan) => {

@@ -64,7 +64,6 @@ impl SyncState {
             self.options.direct_peer_count = self.options.direct_peer_count.saturating_add(further_count);
         }
         self.options.peer_count += further_count;
-        self.select_down_peers();
     }
 
     /// Returns the machines to ask for a newer list: an entry, and further ones.

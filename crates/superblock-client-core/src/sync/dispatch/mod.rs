@@ -6,7 +6,7 @@
 //! | `attestations`, `prefetch` | what the entry is asked before the draw |
 //! | `claims`, `relays`, `rounds`, `updates` | which machines get the plan's requests |
 //! | `advisory` | what undrawn machines are asked about their own tips |
-//! | `controls` | whether silence is the fault of the client's link |
+//! | `controls`, `link_check` | whether silence is the fault of the client's link |
 //! | `backoff` | the same on a loaded network, and when a sync stops adding to that load |
 //! | `complaints`, `report` | what the monitors and the caller learn about the peers |
 //!
@@ -18,6 +18,7 @@ mod backoff;
 mod claims;
 mod complaints;
 mod controls;
+mod link_check;
 mod machines;
 mod prefetch;
 #[cfg(feature = "random-policy")]
@@ -184,6 +185,7 @@ impl Dispatcher {
     /// Returns a new plan, and opens its requests.
     pub(super) fn replace_plan(&mut self, state: &mut SyncState, build_plan: PlanBuilder) -> Plan {
         self.relays.record_answers(state);
+        state.select_advisory_machines();
         rounds::cancel_failed_entry_rounds(state);
         let mut plan = build_plan(state);
         if prefetch::add_prefetched_update(state, &plan) {

@@ -136,7 +136,7 @@ pub(in crate::sync) struct SyncState {
     start_unix_time: u64,
     purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
     pub(super) machines: BTreeMap<Endpoint, MachineStatus>,
-    /// The machines that are contacted only because their peers are marked as down.
+    /// The machines that are contacted only because they may be the other side of a partition.
     pub(super) down_machines: BTreeSet<Endpoint>,
     /// The results of [`Self::is_minority_tip`] for the present evidence. Each open round needs its tip's.
     pub(super) minority_cache: Mutex<BTreeMap<TipIndex, bool>>,
@@ -328,7 +328,6 @@ impl SyncState {
                 failure_count,
                 state.evidence().count_headers(),
                 state.table.status_count(),
-                state.table.answer_count() as usize * usize::from(!state.down_machines.is_empty()),
             ];
             (counts, state.is_flooded())
         };

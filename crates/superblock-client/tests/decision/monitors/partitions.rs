@@ -213,3 +213,52 @@ fn dead_peers_distance_and_a_missing_signing_key_do_not_hide_the_heavier_side() 
         assert_adopts_honest_tip(&setup.run_sync());
     }
 }
+
+/// No relay of the lighter side reaches a monitor of the heavier one, so those syncs are not attested.
+#[test]
+fn an_unattested_sync_follows_the_marks_of_one_monitor_or_asks_the_monitors() {
+    for (heavier_monitor_count, load) in
+        [2, 3].into_iter().flat_map(|count| [(count, Load::Idle), (count, Load::Busy)])
+    {
+        let partition = Partition {
+            heavier_peer_count: 2,
+            heavier_monitor_count: Some(heavier_monitor_count),
+            entry: Some(Side::Lighter),
+            load,
+        };
+        for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+            for monitor in &mut setup.monitors[..heavier_monitor_count] {
+                // The simulated relays have the default tag.
+                monitor.node = monitor.node.clone().alter_datagrams(|_, request, actions| {
+                    if request.get_tag() == Default::default() { Vec::new() } else { actions }
+                });
+            }
+            let record = setup.run_sync();
+            assert!(!record.outcome.is_attested, "{partition:?}");
+            assert_adopts_honest_tip(&record);
+        }
+    }
+}
+
+#[test]
+fn an_outage_of_the_clients_link_does_not_hide_the_heavier_side() {
+    let partition =
+        Partition { heavier_peer_count: 2, heavier_monitor_count: Some(0), entry: None, load: Load::Idle };
+    let mut failures = Vec::new();
+    for entry in [Side::Heavier, Side::Lighter] {
+        for (index, setup) in
+            (Partition { entry: Some(entry), ..partition }).set_up_syncs(&HONEST, &LIGHTER).iter().enumerate()
+        {
+            for (start, length) in (200..1400).step_by(100).flat_map(|start| [(start, 500), (start, 3000)]) {
+                let mut setup = setup.clone();
+                for node in setup.peers.iter_mut().chain(&mut setup.entries) {
+                    *node = node.clone().add_partition(to_duration(start)..to_duration(start + length));
+                }
+                if setup.run_sync().outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip()) {
+                    failures.push((entry, index, start, length));
+                }
+            }
+        }
+    }
+    assert_eq!(failures, [], "(entry, client index, start, length)");
+}

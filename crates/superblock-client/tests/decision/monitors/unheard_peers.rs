@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use strum::VariantArray;
+use superblock_client_core::sync::PeerOutcome;
 use superblock_client_core::sync::UndecidedReason;
 use superblock_proof::Prover;
 use superblock_simulator::{FOREVER, SimulatedMonitor, SimulatedPeer, SyncSetup};
 use superblock_testkit::{adversary::AttestationFault, chains::build_false_claim};
 
-use super::set_up_clients;
+use super::{fill_list, set_up_clients};
 use crate::fixture::*;
 
 /// The last one has a replica on `fork`.
@@ -137,4 +138,21 @@ fn a_draw_of_only_stallers_is_refused_before_the_deadline() {
             assert_ends_within(&record, 20_000);
         }
     }
+}
+
+/// The peer is ready in its first claim. Then it starts to catch up, and says so in place of the data.
+#[test]
+fn an_unattested_sync_refuses_once_a_ready_peer_has_become_unready() {
+    let (old, parent) = (SimulatedPeer::from_prover(&LIGHTER), build_fork(1, 0));
+    let new = SimulatedPeer::from_syncing_prover(&parent);
+    let peer = SimulatedPeer::new(
+        move |context| (new.accept_connection)(context),
+        move |context, datagram| (old.answer_datagram)(context, datagram),
+    );
+    let mut setup =
+        SyncSetup::new(&HONEST, fill_list(&[peer.withhold_datagram_data()])).with_monitors(&HONEST);
+    setup.monitors.fill(SimulatedMonitor::new(SimulatedPeer::new_silent()));
+    let record = setup.run_sync();
+    assert_eq!(list_outcomes(&record)[0], PeerOutcome::Syncing);
+    assert_refuses(&record, "unattested");
 }

@@ -1,0 +1,46 @@
+# Advisory tips
+
+**Problem.** A sync must not verify a lighter tip while a listed machine offers it a heavier one ([T69](bugs/t69-partition-hides-heavier-chain.md)).
+But marks exist so that a staller blocks nothing, and an entry is trusted for nothing. So those machines must count without a veto.
+
+## Options
+
+| option | result |
+|---|---|
+| Draw every machine that answers. | Not built. One hostile entry would block all its wallets. |
+| Add the claim to the evidence, and drop it when it is late. | Not built. The planner would widen the draw, complain and report a close race for it, and one forger could exhaust the header budget. |
+| Examine it apart, once a tip has met all other conditions, and promote it if it is really heavier. | Chosen. The planner never sees a hostile claim, and decides between promoted ones as before. |
+
+## Rules that a review of the design changed
+
+A model that had not written the design read it for holes.
+
+- A valid proof shows no real work. A claim stands only after 48 samples past a fork point that is located to 1/32 of the *winner's* blocks. A forger chooses the number of its own.
+- Once promoted, a claim has full windows and can cause `close_race` or `header_budget`. Only a lighter one cannot.
+- Each machine has its own deadline and a limit on the total, so a drip of replies costs at most five timeouts. A forger fails within 4 + 12 samples, which bounds its headers without a second budget.
+- A sync waits for every *down* peer that it asks, also for one or two. Otherwise the more distant side always loses the race.
+- It asks 8 instead of 3 when idle. With 7 dead peers and 2 on the heavier side, 3 would miss that side in 42% of the syncs.
+- A drawn peer's claim of the same tip does not excuse a machine: a hostile one can name false ancestors for it.
+- A key that is drawn later takes its claim along. A promoted key is not drawn, so it cannot bias the draw.
+
+## Wrong guesses
+
+| first version | what showed it | now |
+|---|---|---|
+| Four round trips for each answer, with unused time carried over | 31.8 s through a proxy against a limit of 14 s, and a p99 of 3.0 s against 2 s | One round trip and 250 ms for a round, and a repeat after 150 ms |
+| The first samples wait for the winner | 15.6 s through a proxy; 1.07 s over TCP against 1 s | They leave as soon as a distant tip is known |
+| A screen goes to one claimant at a time | Seven hostile claimants took turns for 2.1 s | Small rounds go to all |
+| A missed deadline needs no control | An outage of 0.5 s gave the lighter tip in the simulator | A hello to another machine, and new requests after an outage |
+| The *down* peers are those that the draw has excluded | A model that extended the checkers saw lighter tips after late marks, in unattested syncs, and with all monitors on the heavier side | They follow each attestation, and an unattested sync asks the monitors |
+| 1.2 s more for each heavier machine under load | p99 2.14 s against 2 s with six stallers | Only for one that says it is busy |
+
+## What cannot be told apart
+
+An overloaded honest machine and a staller can give the same ticket. If tickets were always awaited, a marked staller would have its veto back. If never, load would hide the heavier side.
+So they are awaited while an unmarked machine reports a load. Then a hostile marked peer can cause `overloaded`. Otherwise a swamped honest side is not heard.
+
+A lighter tip with 95% of the winner's work would need 900 samples. The winner then shows 80%, so against that machine a forger with 84% of the honest hash power can pass. Against a drawn peer it cannot.
+
+## Costs
+
+With no marks and an entry on the winner's chain, a sync sends nothing more. A marked staller or a dead peer costs each sync about 0.4 s.
