@@ -7,7 +7,7 @@ Found by a model that read the journal for undeclared faults.
 With all monitors compromised, a fork won 3 of 248 calls.
 
 **Fixed in part.** The tip of the entry, the one machine that a browser does reach, [now counts](../advisory-tips.md). An honest entry thus protects a wallet against compromised monitors.
-Tests: `a_websocket_entry_on_the_heavier_side_gives_no_lighter_tip`, `an_honest_entry_or_down_peer_exposes_inflated_work`.
+Test: `an_honest_entry_or_down_peer_exposes_inflated_work`.
 
 **No fix exists for the rest.** If the entry and most monitors are hostile or on the lighter side, no byte from an honest node of the heavier chain arrives. The wallet sees exactly what it sees on a healthy network with a dead peer.
 Refusing after a failed lookup would not help: whoever controls the resolver can give a silent address instead, and that machine's window closes.

@@ -7,7 +7,7 @@ All 20 ran over TCP with honest round trips of 0.8 or 1.5 s, and no named peer h
 
 **Cause.** The nearest machine sets the expected round trip, so every distant one counted as slow. At the deadline, a delay of 1.25 s or less sufficed for a name.
 
-**Fix.** If the slow peers are most of those that answered, a delay must last 10 s. A timeout, failed connects or lasting tickets still name a peer. The reason is otherwise `deadline`. 
+**Fix.** If the slow peers are most of those that answered, a delay must last a round's whole timeout of 5 s. With 10 s, hostile majorities went unnamed in 3 of 2,560 simulated syncs. An honest majority whose lossy rounds take longer is still named. A timeout, failed connects or lasting tickets still name a peer. The reason is otherwise `deadline`. 
 
 **Test.** `a_distant_honest_majority_is_not_named_beside_a_near_fork_with_tickets`.
 

@@ -79,7 +79,7 @@ impl SyncPlan {
             .outcome
             .peers
             .iter()
-            .filter(|report| !matches!(self.roles[report.peer], PeerRole::Hostile(..)));
+            .filter(|report| !matches!(self.roles.get(report.peer), Some(PeerRole::Hostile(..))));
         reports
             .filter(|report| {
                 report.outcome == PeerOutcome::WrongReply || report.fault == Some(PeerFault::WrongReply)

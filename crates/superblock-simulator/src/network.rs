@@ -517,7 +517,7 @@ impl Network<'_> {
                 let exchange = &mut record.exchanges[exchange_index];
                 (exchange.end_time, exchange.is_answered) = (now, is_last);
                 let (request_time, request) = (exchange.start_time, &connection.exchanges[&exchange_index]);
-                // An entry that is not drawn can neither claim nor be refuted.
+                // An entry that is not drawn cannot be refuted.
                 let is_drawn =
                     record.asked_time.is_some_and(|time| time <= request_time) || is_claim_request(request);
                 record.has_message |= is_drawn
@@ -555,15 +555,9 @@ impl Network<'_> {
                     Ok(Response::UnknownTip { claim, details }) => Some((claim, Some(details))),
                     _ => None,
                 };
-                self.records[id.endpoint.peer].claims.extend(claimed.filter(|_| is_drawn).map(
-                    |(claim, details)| DeliveredClaim {
-                        time: now,
-                        request_time,
-                        replica: id.endpoint.replica,
-                        claim,
-                        details,
-                    },
-                ));
+                self.records[id.endpoint.peer].claims.extend(claimed.map(|(claim, details)| {
+                    DeliveredClaim { time: now, request_time, replica: id.endpoint.replica, claim, details }
+                }));
                 return self.machine.handle_input(now, Input::Message(id, &message));
             }
             None => return,

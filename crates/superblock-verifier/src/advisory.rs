@@ -273,7 +273,7 @@ impl Evidence {
     }
 
     /// Returns what `winner`, whose proof is complete, lacks against each undrawn machine.
-    pub(crate) fn list_advisory_gaps(&self, winner: TipIndex) -> Vec<(Endpoint, AdvisoryGap)> {
+    pub fn list_advisory_gaps(&self, winner: TipIndex) -> Vec<(Endpoint, AdvisoryGap)> {
         let find_gap = |machine: &AdvisoryMachine| {
             self.find_claim_gap(winner, machine)
                 .or_else(|| self.lacks_claim(winner, machine).then_some(AdvisoryGap::Claim))

@@ -169,7 +169,7 @@ impl SyncState {
         let answer_count = evidence.list_drawn_peers().filter(|(_, peer)| peer.has_answered()).count();
         let minimum_delay = match 2 * peers.len() > answer_count {
             // One near machine sets the expected round trip, so all distant ones seem slow.
-            true => timeout.saturating_mul(2),
+            true => timeout,
             false => timeout.min(self.options.deadline.saturating_sub(timeout) / 4),
         };
         let mut machines = peers

@@ -65,6 +65,12 @@ impl Planner<'_> {
             }
             self.plan.advisory.gaps.push((endpoint, gap));
         }
+        // The proof shows which stated tips are not among its last k blocks.
+        if let Some(winner) = self.expected_winner.filter(|tip| evidence.get_tip(*tip).proof().is_some()) {
+            let mut gaps = evidence.list_advisory_gaps(winner);
+            gaps.retain(|gap| gap.1 == AdvisoryGap::Claim && !self.plan.advisory.gaps.contains(gap));
+            self.plan.advisory.gaps.extend(gaps);
+        }
     }
 
     fn start_advisory_screen(&mut self, tip: TipIndex, rival_work: Work) {

@@ -83,22 +83,35 @@ fn a_hostile_entry_has_no_veto_and_costs_little_time() {
 /// The forger claims more work than the honest chain has, and the monitors attest that.
 #[test]
 fn an_honest_entry_or_down_peer_exposes_inflated_work() {
-    let adversary = build_adversary(Strategy::InflatedWork, Fault::None, 0);
-    let forger = SimulatedPeer::from_adversary(&adversary);
-    for mut setup in set_up_clients(&vec![forger.clone(); LIST_LENGTH]) {
-        let monitor = SimulatedMonitor {
+    let mut control_count = 0;
+    for (strategy, seed) in [Strategy::InflatedWork, Strategy::InflatedSuperblocks]
+        .into_iter()
+        .flat_map(|strategy| (0..12).map(move |seed| (strategy, seed)))
+    {
+        let options = AdversaryOptions {
+            fault: Some(Fault::None),
+            fork_depth: 200,
+            ..AdversaryOptions::new(strategy, seed)
+        };
+        let forger =
+            SimulatedPeer::from_adversary(&Adversary::build(options, HONEST.view().clone()).unwrap());
+        let mut setup = SyncSetup::new(&HONEST, vec![forger.clone(); LIST_LENGTH]).with_monitors(&HONEST);
+        setup.monitors.fill(SimulatedMonitor {
             down_keys: vec![0],
             is_compromised: true,
-            ..SimulatedMonitor::new(forger.clone())
-        };
-        setup.monitors.fill(monitor);
+            ..SimulatedMonitor::new(forger)
+        });
+        control_count += usize::from(
+            setup.run_sync().outcome.result.is_ok_and(|chain| chain.tip().work > HONEST.tip().work),
+        );
         let mut with_entry = setup.clone();
         (with_entry.entries, setup.peers[0]) = (list_peers(&HONEST, 1), SimulatedPeer::from_prover(&HONEST));
         for setup in [with_entry, setup] {
             let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
-            assert!(result.is_err() || result == Ok(HONEST.tip()), "{result:?}");
+            assert!(result.is_err() || result == Ok(HONEST.tip()), "{strategy}, seed {seed}: {result:?}");
         }
     }
+    assert!(control_count > 0, "no forger wins without the honest machine");
 }
 
 #[test]
