@@ -165,6 +165,15 @@ impl Exchanges {
         self.get_state(peer) == ExchangeState::Pending && self.get_time() >= self.find_late_time(peer)
     }
 
+    /// Returns whether the round of `peer` is within its timeout at a machine that has said that it is busy.
+    pub(super) fn is_awaiting_busy_node(&self, peer: usize) -> bool {
+        self.exchanges.get(&peer).is_some_and(|exchange| {
+            self.requests.table.get_machine(exchange.endpoint).is_busy
+                && exchange.failure_count == 0
+                && self.get_time() < exchange.start_time + self.timeout
+        })
+    }
+
     /// Returns whether further connects would probably only add to an overload: several peers name waits, or most are late
     /// while a node is busy. Those peers may be hostile, so that lasts for one timeout.
     pub(super) fn is_queued(&self) -> bool {

@@ -1,7 +1,8 @@
 //! The download of a newer signed list.
 //!
 //! Before a list is stored, every peer that named a still higher version is asked, so that no peer can pass off a
-//! superseded one. No request here asks for a claim: the sources need not be drawn, and must not prevent a decision.
+//! superseded one. Each version comes from one source at a time, the call's entry first: every phone needs a new list, and
+//! one download costs a node as many packets as the rest of the sync. No request here asks for a claim: the sources need not be drawn, and must not prevent a decision.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +12,7 @@ use std::{
 use superblock_wire::{PublicKey, Request, Response, SignedPeerList};
 
 use super::{
-    exchanges::{Answer, Exchanges, QUERY_TIMEOUT, SHORT_QUERY_TIMEOUT},
+    exchanges::{Answer, ExchangeState, Exchanges, QUERY_TIMEOUT, SHORT_QUERY_TIMEOUT},
     machine::{QueryHandler, QueryOutcome},
 };
 use crate::{
@@ -35,8 +36,8 @@ pub enum ListTrigger<'a> {
     Hello(ListSource, Vec<Endpoint>, Duration),
     /// A majority of the monitors has one.
     Attestations(&'a [ListSource]),
-    /// A sync with these peers has verified a tip.
-    VerifiedSync(&'a [PeerReport]),
+    /// A sync with these peers, and this entry, has verified a tip.
+    VerifiedSync(&'a [PeerReport], Option<Endpoint>),
     /// A call with these peers has failed. They may never learn of a rollback or of an updated app's list, so the given
     /// machines of the network file are asked too.
     Failure(&'a [PeerReport], Vec<Endpoint>),
@@ -67,11 +68,17 @@ pub struct ListUpdate<'a> {
     /// Whether the wallet has no version, so that a list can be older than the shipped peers.
     accepts_any_version: bool,
     remembers_failures: bool,
+    /// Whether a source waits for the others of its version. After a failed call, most may be dead.
+    is_sequential: bool,
     /// The versions that the peers have named.
     answers: Vec<ListSource>,
+    /// The machine that has admitted the call.
+    entry: Option<Endpoint>,
     /// The machines of the step, until it starts, and their timeout.
     next_machines: Vec<Endpoint>,
     timeout: Duration,
+    /// The link time at which the oldest open request times out.
+    end_time: Duration,
     step: Step,
     sources: Vec<ListSource>,
     /// By peer, the version that it still owes.
@@ -98,16 +105,19 @@ impl<'a> ListUpdate<'a> {
             requirement,
             accepts_any_version: requirement.minimum_version == 1,
             remembers_failures: false,
+            is_sequential: !matches!(trigger, ListTrigger::Failure(..)),
             answers: Vec::new(),
+            entry: None,
             next_machines: Vec::new(),
             timeout: SHORT_QUERY_TIMEOUT,
+            end_time: Duration::ZERO,
             step: Step::List,
             sources: Vec::new(),
             awaited_versions: BTreeMap::new(),
             peers_with_roles: BTreeSet::new(),
             newest_list: None,
         };
-        if let ListTrigger::VerifiedSync(reports)
+        if let ListTrigger::VerifiedSync(reports, _)
         | ListTrigger::Failure(reports, _)
         | ListTrigger::Entries(reports, _) = trigger
         {
@@ -120,19 +130,21 @@ impl<'a> ListUpdate<'a> {
         match trigger {
             ListTrigger::Hello(entry, mut machines, timeout) if !update.has_failed(entry.0) => {
                 machines.retain(|machine| machine.peer != entry.0.peer);
-                (update.answers, update.step) = (vec![entry], Step::Hellos);
+                (update.answers, update.entry, update.step) = (vec![entry], Some(entry.0), Step::Hellos);
                 (update.next_machines, update.timeout) = (machines, timeout);
             }
             ListTrigger::Hello(..) => {}
             ListTrigger::Attestations(sources) => update.add_sources(sources.to_vec()),
             ListTrigger::Entries(_, entries) => {
-                let mut versions = Vec::from_iter(update.answers.drain(..).map(|(_, version)| version));
-                versions.sort_unstable();
                 let fallback = requirement.minimum_version * u64::from(!update.accepts_any_version);
-                let version = versions.get(versions.len() / 2).copied().unwrap_or(fallback);
+                let version = update.find_median_version().unwrap_or(fallback);
+                update.answers.clear();
                 update.add_sources(entries.iter().map(|entry| (*entry, version)));
             }
-            ListTrigger::VerifiedSync(_) => update.select_sources(),
+            ListTrigger::VerifiedSync(_, entry) => {
+                update.entry = entry;
+                update.select_sources();
+            }
             ListTrigger::Failure(reports, shipped) => {
                 update.add_sources(update.answers.clone());
                 if 2 * update.answers.len() <= reports.len() || !update.sources.is_empty() {
@@ -148,6 +160,12 @@ impl<'a> ListUpdate<'a> {
         self.state.peer_memory.has_list_failure(&self.keys[endpoint.peer], self.unix_time)
     }
 
+    fn find_median_version(&self) -> Option<u64> {
+        let mut versions = Vec::from_iter(self.answers.iter().map(|(_, version)| *version));
+        versions.sort_unstable();
+        versions.get(versions.len() / 2).copied()
+    }
+
     /// Lets the next step ask the new ones of `sources` that name a newer list.
     fn add_sources(&mut self, sources: impl IntoIterator<Item = ListSource>) {
         for source @ (endpoint, version) in sources {
@@ -159,7 +177,7 @@ impl<'a> ListUpdate<'a> {
         }
     }
 
-    /// Selects a few of the peers that name a newer list, in the order of the draw. Anyone can name
+    /// Selects a few of the peers that name a newer list, the entry first and then in the order of the draw. Anyone can name
     /// a version, so a peer that has failed to deliver one is not waited for again.
     ///
     /// A list that most peers name exists, so a failure is more likely the link's fault than its source's. Then one source
@@ -171,6 +189,13 @@ impl<'a> ListUpdate<'a> {
         let retried_source = (sources.iter().copied())
             .min_by_key(|(endpoint, _)| memory.get_list_failure_time(&self.keys[endpoint.peer]))
             .filter(|_| is_named_by_majority && memory.is_list_retry_due(self.unix_time));
+        // An entry that is not drawn has named no version, and is expected to have that of most peers.
+        if let Some(entry) = self.entry {
+            let own = sources.extract_if(.., |(endpoint, _)| endpoint.peer == entry.peer).next();
+            let is_drawn = self.answers.iter().any(|(endpoint, _)| endpoint.peer == entry.peer);
+            let expected = self.find_median_version().filter(|_| is_named_by_majority && !is_drawn);
+            sources.splice(..0, own.or(expected.map(|version| (entry, version))));
+        }
         let mut counts = BTreeMap::new();
         sources.retain(|(endpoint, version)| {
             !self.has_failed(*endpoint)
@@ -201,10 +226,21 @@ impl<'a> ListUpdate<'a> {
         {
             (self.requirement, self.newest_list) = (requirement, Some(SignedList { version, bytes }));
             self.awaited_versions.retain(|_, awaited_version| *awaited_version > version);
+            self.next_machines.retain(|machine| self.awaited_versions.contains_key(&machine.peer));
         }
         if self.awaited_versions.is_empty() {
             exchanges.close_all();
         }
+    }
+
+    /// Returns whether another source still has time to deliver the version of `endpoint`. A busy one gets its whole timeout.
+    fn is_delivering(&self, exchanges: &Exchanges, endpoint: Endpoint) -> bool {
+        let version = self.awaited_versions.get(&endpoint.peer);
+        self.awaited_versions.iter().any(|(peer, other)| {
+            Some(other) == version
+                && exchanges.get_state(*peer) == ExchangeState::Pending
+                && (!exchanges.is_late(*peer) || exchanges.is_awaiting_busy_node(*peer))
+        })
     }
 
     /// Stores the results of an update that has ended with `outcome`. Returns whether there is a new list.
@@ -282,8 +318,17 @@ impl QueryHandler for ListUpdate<'_> {
                 self.add_sources(self.answers.clone());
             }
         }
-        exchanges.set_timeout(self.timeout);
-        for endpoint in self.next_machines.drain(..) {
+        for endpoint in std::mem::take(&mut self.next_machines) {
+            if self.is_sequential && self.step == Step::List && self.is_delivering(exchanges, endpoint) {
+                self.next_machines.push(endpoint);
+                continue;
+            }
+            if !exchanges.has_pending_peer() {
+                self.end_time = exchanges.get_time() + self.timeout;
+            }
+            // A hedge must leave a short call time for its sync.
+            let timeout = self.end_time.saturating_sub(exchanges.get_time()).max(exchanges.setup.deadline / 4);
+            exchanges.set_timeout(timeout.min(self.timeout));
             let request = match self.step {
                 Step::Versions | Step::Reachability => Request::Details,
                 _ if self.requirement.needs_roles => Request::PeerListWithRoles,

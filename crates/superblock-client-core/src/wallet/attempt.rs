@@ -256,7 +256,7 @@ impl<P: Platform> Attempt<'_, P> {
                 Err(UndecidedReason::Overloaded) => return Ok(()),
                 Err(_) if !has_drawn => return Ok(()),
                 _ if !peers.entries.is_empty() => ListTrigger::Entries(&outcome.peers, peers.entries),
-                Ok(_) => ListTrigger::VerifiedSync(&outcome.peers),
+                Ok(_) => ListTrigger::VerifiedSync(&outcome.peers, outcome.entry),
                 Err(_) => queries.draw_shipped_sources(&run.list, &outcome.peers),
             };
             queries.update_list(state, trigger).await

@@ -136,7 +136,7 @@ async fn newer_list_is_fetched_once_and_replaces_the_shipped_peers() {
     listed.expect_peers(0..8).await;
     let request_count = listed.count_list_requests();
     listed.expect_peers(8..16).await;
-    assert_eq!((request_count, listed.count_list_requests()), (2, 2));
+    assert_eq!((request_count, listed.count_list_requests()), (1, 1));
     listed.publish_list(6, 12..20);
     listed.expect_peers(8..16).await;
     listed.expect_peers(12..20).await;
