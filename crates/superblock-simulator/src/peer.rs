@@ -61,6 +61,8 @@ pub struct SimulatedPeer {
     pub datagrams: DatagramService,
     /// How it relays claims; properly by default.
     pub relay_fault: RelayFault,
+    /// Whether its relay says that every omitted claim is pending; false by default.
+    pub marks_all_pending: bool,
     /// How it relays attestations; properly by default.
     pub attestation_fault: AttestationFault,
     /// Whether the client's lookup of its name succeeds; true by default.
@@ -111,6 +113,7 @@ impl SimulatedPeer {
             answer_datagram: Arc::new(answer_datagram),
             datagrams: DatagramService::Answered,
             relay_fault: RelayFault::None,
+            marks_all_pending: false,
             attestation_fault: AttestationFault::None,
             has_address: true,
             accepts_streams: true,

@@ -9,12 +9,12 @@ use rand::Rng;
 use rand_pcg::Pcg64Mcg;
 use superblock_client_core::sync::Endpoint;
 use superblock_responder::split_body;
-use superblock_testkit::adversary::{Action, AttestationFault};
+use superblock_testkit::adversary::{Action, AttestationFault, RelayFault};
 use superblock_wire::{
     Attestation, Marks, RelayedAttestations, Request, Response,
     datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, Subject, Tag},
     decode, encode,
-    relay::{KeyPrefix, RelayRequest, RelayedClaims, shorten_key},
+    relay::{KeyPrefix, PENDING_DURATION, RelayRequest, RelayedClaims, shorten_key},
 };
 
 use super::{
@@ -230,7 +230,7 @@ impl<'a> Relays<'a> {
         let setup = self.setup;
         let machine = setup.get_machine(relay);
         let (delay, mut wait) = (machine.relay_fault.get_delay()?, Duration::ZERO);
-        let reply = machine.relay_fault.build_reply(request, |position, nonce| {
+        let mut reply = machine.relay_fault.build_reply(request, |position, nonce| {
             let peer =
                 position.map_or(Some(relay.peer), |position| setup.find_peer(&request.peers[position]))?;
             let first = if peer == relay.peer {
@@ -254,7 +254,31 @@ impl<'a> Relays<'a> {
             wait = wait.max(delay);
             Some(signed)
         });
+        let delivered = BTreeSet::from_iter(reply.list_claims().map(|(position, _)| position));
+        for (position, prefix) in request.peers.iter().enumerate().filter(|(own, _)| !delivered.contains(own))
+        {
+            let filler = match machine.relay_fault {
+                _ if machine.marks_all_pending => self.find_recent_claim(relay.peer, now),
+                RelayFault::None => {
+                    setup.find_peer(prefix).and_then(|peer| self.find_recent_claim(peer, now))
+                }
+                _ => None,
+            };
+            filler.into_iter().for_each(|signed| reply.mark_pending(position, signed.get_unverified_claim()));
+        }
         Some((delay + wait, reply))
+    }
+
+    /// Returns the claim that a relay has got from the first machine of `peer`, [`PENDING_DURATION`] before `now` or at the start.
+    fn find_recent_claim(&self, peer: usize, now: Duration) -> Option<SignedClaim> {
+        let (endpoint, time) = (Endpoint { peer, replica: 0 }, now.saturating_sub(PENDING_DURATION));
+        let machine = self.setup.get_machine(endpoint);
+        let context = self.setup.build_context(endpoint, time, 1, self.setup.seed);
+        let (delay, signed) = machine.request_claim(context, Nonce::default())?;
+        (machine.datagrams == DatagramService::Answered
+            && machine.is_running(time)
+            && delay + machine.response_delay + machine.round_trip / 2 <= RELAY_TIMEOUT)
+            .then_some(signed)
     }
 
     /// Returns the `actions` of `relay` for a datagram, with what it relays in its reply.

@@ -4,6 +4,8 @@
 //! its nonce. A client checks the path from its own nonce to that root, and then each claim like a direct one, so
 //! the relay can only omit claims.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -23,6 +25,10 @@ pub const MAXIMUM_RELAYED_CLAIMS_BYTES: usize =
 /// Covers the longest path, and the numbers and lengths around it.
 pub(crate) const MAXIMUM_RELAY_PATH_BYTES: usize = 8 + MAXIMUM_DEPTH * size_of::<Nonce>();
 const LEAF_DOMAIN: u8 = 0x12;
+/// An omitted claim is *pending* for this long after its peer's last reply to the relay. That covers a restart.
+pub const PENDING_DURATION: Duration = Duration::from_secs(5);
+/// Added to the position of a pending claim. Earlier releases ignore a position that their request lacks.
+const PENDING_FLAG: u8 = 0x80;
 
 /// The first bytes of a peer's key. Two keys that share them can only cause an omission.
 pub type KeyPrefix = [u8; 8];
@@ -69,14 +75,30 @@ impl RelayedClaims {
     /// Returns at most [`MAXIMUM_RELAYED_PEERS`] claims, each with its signer's position in the request.
     pub fn list_claims(&self) -> impl Iterator<Item = (usize, SignedClaim)> {
         let claims = self.groups.iter().flat_map(|&ClaimGroup { claim, details, ref signatures }| {
-            signatures.iter().map(move |(position, signature)| {
-                (
-                    usize::from(*position),
-                    SignedClaim { claim, details, signature: signature.clone(), known_tips: Vec::new() },
-                )
-            })
+            signatures.iter().filter(|(position, _)| *position < PENDING_FLAG).map(
+                move |(position, signature)| {
+                    (
+                        usize::from(*position),
+                        SignedClaim { claim, details, signature: signature.clone(), known_tips: Vec::new() },
+                    )
+                },
+            )
         });
         claims.take(MAXIMUM_RELAYED_PEERS)
+    }
+
+    /// Returns whether the relay says that the peer at `position` is alive, and has only missed this batch. Nobody can verify that.
+    pub fn is_pending(&self, position: usize) -> bool {
+        let mut signatures = self.groups.iter().flat_map(|group| &group.signatures);
+        signatures.any(|(other, _)| usize::from(*other) == position + usize::from(PENDING_FLAG))
+    }
+
+    /// Marks the omitted claim at `position` as pending. The mark needs a group, so a reply without one gets that of `filler`.
+    pub fn mark_pending(&mut self, position: usize, filler: (Claim, ClaimDetails)) {
+        if self.groups.is_empty() {
+            self.groups.push(ClaimGroup { claim: filler.0, details: filler.1, signatures: Vec::new() });
+        }
+        self.groups[0].signatures.push((position as u8 | PENDING_FLAG, ClaimSignature::default()));
     }
 }
 

@@ -13,7 +13,7 @@ use superblock_wire::{
     Response,
     datagram::{Nonce, SignedClaim, Tag},
     encode,
-    relay::{RelayBatch, RelayRequest},
+    relay::{PENDING_DURATION, RelayBatch, RelayRequest},
 };
 
 use super::{Event, Population, node::JobKind, service::Job};
@@ -54,6 +54,8 @@ pub(super) struct Relay {
     batches: BTreeMap<Nonce, Batch>,
     /// The nodes that no reply waits for, because their last request timed out.
     silent_nodes: BTreeSet<usize>,
+    /// By node, its last claim with the time of its arrival.
+    last_claims: BTreeMap<usize, (Duration, SignedClaim)>,
 }
 
 pub(super) enum RelayEvent {
@@ -137,6 +139,7 @@ impl Population<'_> {
             }
             RelayEvent::Claim { signer, root, signed } => {
                 relay.silent_nodes.remove(&signer);
+                relay.last_claims.insert(signer, (now, (*signed).clone()));
                 relay.batches.entry(root).and_modify(|batch| _ = batch.claims.insert(signer, *signed));
                 self.queue_replies(index, root);
             }
@@ -161,9 +164,18 @@ impl Population<'_> {
         for (index, WaitingPhone { phone, route, nodes, .. }) in
             phones.extract_if(.., |_, phone| phone.nodes.iter().all(is_resolved))
         {
-            let claims =
-                nodes.iter().enumerate().filter_map(|(position, node)| Some((position, claims.get(node)?)));
-            let reply = tree.build_reply(index, claims);
+            let named_nodes = nodes.iter().enumerate();
+            let mut reply = tree.build_reply(
+                index,
+                named_nodes.clone().filter_map(|(position, node)| Some((position, claims.get(node)?))),
+            );
+            for (position, named) in named_nodes.filter(|(_, named)| !claims.contains_key(named)) {
+                if let Some((time, signed)) = node.relay.last_claims.get(named)
+                    && self.queue.now < *time + PENDING_DURATION
+                {
+                    reply.mark_pending(position, signed.get_unverified_claim());
+                }
+            }
             let (id, messages) = match route {
                 Route::Datagram(tag) => (
                     None,

@@ -42,7 +42,7 @@ pub struct SignedClaim {
     pub(crate) known_tips: Vec<KnownTip>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClaimSignature {
     /// In two halves, because serde encodes no longer array without a length.
     halves: [[u8; 32]; 2],

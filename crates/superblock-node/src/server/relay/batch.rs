@@ -5,7 +5,7 @@ use std::{net::IpAddr, sync::Arc};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_responder::TipSource;
 use superblock_wire::{
-    RelayedAttestations, Response,
+    Claim, ClaimDetails, RelayedAttestations, Response,
     datagram::{CHUNK_LENGTH, SignedClaim, Subject},
     encode,
     relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayedClaims, shorten_key},
@@ -17,11 +17,19 @@ use crate::server::{Server, source::NodeSource};
 /// For each position in a request, the index of its signer in the batch.
 type SignerIndexes = [Option<u16>; MAXIMUM_RELAYED_PEERS];
 
+/// What the marks of a batch's pending claims are built from.
+struct Liveness {
+    /// By signer, whether it has replied recently.
+    is_alive: Vec<bool>,
+    local_claim: (Claim, ClaimDetails),
+}
+
 /// What a reply is built from. It is far smaller than the reply.
 pub(in crate::server) struct Answer {
     tree: Arc<RelayBatch>,
     /// By signer.
     claims: Arc<Vec<Option<Arc<Statement>>>>,
+    liveness: Arc<Liveness>,
     subject: Subject,
     leaf_index: usize,
     signers: SignerIndexes,
@@ -43,7 +51,16 @@ impl Answer {
 
     fn build_claims(&self) -> RelayedClaims {
         let claims = self.list_claims().filter_map(|(position, signed)| Some((position, signed.as_claim()?)));
-        self.tree.build_reply(self.leaf_index, claims)
+        let mut reply = self.tree.build_reply(self.leaf_index, claims);
+        for (position, signer) in self.signers.iter().enumerate() {
+            if signer
+                .map(usize::from)
+                .is_some_and(|signer| self.claims[signer].is_none() && self.liveness.is_alive[signer])
+            {
+                reply.mark_pending(position, self.liveness.local_claim);
+            }
+        }
+        reply
     }
 
     fn build_attestations(&self) -> RelayedAttestations {
@@ -131,6 +148,11 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
         Arc::make_mut(&mut claims)[peers.len() + 1] = Some(Arc::new(Statement::Attestation(signed)));
     }
     drop(local_source);
+    let is_alive = |signer: usize| is_named[signer] && peers.get(signer).is_some_and(|peer| peer.is_alive());
+    let liveness = Arc::new(Liveness {
+        is_alive: (0..is_named.len()).map(is_alive).collect(),
+        local_claim: (local_claim, details),
+    });
     loop {
         for request in
             requests.extract_if(.., |request| !request.list_signers().any(|signer| is_awaited[signer]))
@@ -139,6 +161,7 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
             let answer = Answer {
                 tree: tree.clone(),
                 claims: claims.clone(),
+                liveness: liveness.clone(),
                 subject: queued.subject,
                 leaf_index,
                 signers,

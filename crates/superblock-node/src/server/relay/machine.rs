@@ -17,6 +17,7 @@ use superblock_wire::{
     datagram::{
         Cookie, DatagramReply, LoadReport, MAXIMUM_DATAGRAM_SIZE, Nonce, PeerAuthenticator, Subject, Tag,
     },
+    relay::PENDING_DURATION,
 };
 use tokio::{
     net::UdpSocket,
@@ -35,7 +36,11 @@ const TIMEOUT_MARGIN: Duration = Duration::from_millis(20);
 const MAXIMUM_TIMEOUT_COUNT: u8 = 2;
 /// A socket closes this long after its last request.
 const SOCKET_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Late replies show a flooded machine for this long. One that stays late is too far away, and wallets must ask it themselves.
+const LATE_REPLY_DURATION: Duration = Duration::from_secs(20);
 
+/// The first and the last of a series of replies that no request has waited for.
+type LateReplyTimes = Mutex<Option<(Instant, Instant)>>;
 type ReplySenders = Mutex<HashMap<Tag, oneshot::Sender<(Statement, Cookie)>>>;
 
 #[derive(Default)]
@@ -73,6 +78,7 @@ pub(super) struct Machine {
     pool: Arc<SocketPool>,
     slot: Mutex<SocketSlot>,
     reply_senders: Arc<ReplySenders>,
+    late_reply_times: Arc<LateReplyTimes>,
     state: Mutex<MachineState>,
 }
 
@@ -89,6 +95,7 @@ impl Machine {
             pool,
             slot: Mutex::default(),
             reply_senders: Arc::default(),
+            late_reply_times: Arc::default(),
             state: Mutex::default(),
         })
     }
@@ -98,7 +105,11 @@ impl Machine {
         let port = socket.local_addr().ok().map(|address| address.port());
         self.pool.replace_assigned_port(std::mem::replace(&mut slot.port, port), port);
         slot.last_socket = Arc::downgrade(socket);
-        JoinSet::from_iter([read_replies(socket.clone(), self.reply_senders.clone())])
+        JoinSet::from_iter([read_replies(
+            socket.clone(),
+            self.reply_senders.clone(),
+            self.late_reply_times.clone(),
+        )])
     }
 
     /// Returns the socket for a request that is sent now.
@@ -168,6 +179,16 @@ impl Machine {
             self.replace_socket_if(|_| true);
         }
         Ok(())
+    }
+
+    /// Returns whether it has replied within [`PENDING_DURATION`], if only too late for its batch.
+    pub(super) fn is_alive(&self) -> bool {
+        let answer_time = self.state.lock().answer_time;
+        let late_time = self.late_reply_times.lock().and_then(|(first_time, last_time)| {
+            (last_time < answer_time.unwrap_or(first_time).max(first_time) + LATE_REPLY_DURATION)
+                .then_some(last_time)
+        });
+        answer_time.max(late_time).is_some_and(|time| time.elapsed() < PENDING_DURATION)
     }
 
     /// The least rank is best: a machine that answers, then a ready one, then the nearest.
@@ -249,16 +270,22 @@ impl Machine {
 }
 
 /// Passes on the first reply to each request, so a request costs at most one verification.
-async fn read_replies(socket: Arc<UdpSocket>, reply_senders: Arc<ReplySenders>) {
+async fn read_replies(
+    socket: Arc<UdpSocket>,
+    reply_senders: Arc<ReplySenders>,
+    late_times: Arc<LateReplyTimes>,
+) {
     let (limit, mut buffer) = (RateLimit::new(), [0; MAXIMUM_DATAGRAM_SIZE]);
     loop {
         limit.wait_for_token().await;
         if let Ok(length) = socket.recv(&mut buffer).await
             && let Some((tag, signed, cookie)) =
                 DatagramReply::decode(&buffer[..length]).and_then(Statement::from_reply)
-            && let Some(sender) = reply_senders.lock().remove(&tag)
+            && reply_senders.lock().remove(&tag).is_none_or(|sender| sender.send((signed, cookie)).is_err())
         {
-            sender.send((signed, cookie)).ok();
+            let (times, now) = (&mut *late_times.lock(), Instant::now());
+            let series = times.filter(|(_, last_time)| now < *last_time + PENDING_DURATION);
+            *times = Some((series.map_or(now, |(first_time, _)| first_time), now));
         }
     }
 }

@@ -152,6 +152,11 @@ impl Peer {
         self.signing_key.is_some() && self.outcomes.lock().is_responsive()
     }
 
+    /// Returns whether an omitted claim of this peer is [pending](superblock_wire::relay::PENDING_DURATION).
+    pub(super) fn is_alive(&self) -> bool {
+        self.list_machines().any(|machine| machine.is_alive())
+    }
+
     fn update_outcomes(&self, update: impl FnOnce(&mut Outcomes)) {
         let outcomes = &mut *self.outcomes.lock();
         let was_responsive = outcomes.is_responsive();
