@@ -16,7 +16,7 @@ use superblock_wire::{
 use crate::{
     candidates::CandidateList,
     entry_order::EntryOrder,
-    requests::{BUSY_DELAY, PlainRequest, Protocol, RequestTable},
+    requests::{BUSY_DELAY, PlainRequest, Protocol, RequestTable, SHORT_WAIT},
     scheduler::{Need, Priority, Requester, Scheduler},
 };
 
@@ -239,6 +239,12 @@ impl EntrySearch {
         } else {
             Admission::Queued { due_time }
         }
+    }
+
+    /// Sends a hello to the next machine although the call has an entry. A machine with a long queue ignores it.
+    pub(crate) fn ask_further_machine(&mut self, requester: &mut impl Requester, scheduler: &mut Scheduler) {
+        self.cancel_hellos(requester);
+        self.send_hellos(requester, scheduler, Duration::MAX, Some(SHORT_WAIT));
     }
 
     /// Leaves out the next machine of the order if its load report has at least `minimum_wait`. Returns whether it has.

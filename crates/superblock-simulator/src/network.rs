@@ -87,6 +87,7 @@ struct Network<'a> {
     reply_count: usize,
     timeout_count: usize,
     outputs: OutputCounter,
+    last_action_time: Duration,
     /// The replies that have reached [`SyncSetup::reply_filter`].
     filtered_count: usize,
     /// The open connections, by serial.
@@ -132,6 +133,7 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
         reply_count: 0,
         timeout_count: 0,
         outputs: OutputCounter::default(),
+        last_action_time: Duration::ZERO,
         filtered_count: 0,
         connections: BTreeMap::new(),
         relays: Relays::new(setup),
@@ -142,8 +144,11 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
     };
     for _ in 0..EVENT_LIMIT {
         record_event();
+        let idle_duration =
+            (network.now - network.last_action_time) * u32::from(network.connections.is_empty());
         network.perform_actions();
         if let Some(outcome) = network.machine.poll_outcome() {
+            network.check_liveness(&outcome, idle_duration);
             while let Some(&serial) = network.connections.keys().next() {
                 network.close_connection(serial);
             }
@@ -182,9 +187,24 @@ pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
 }
 
 impl Network<'_> {
+    /// Panics if the sync has reached its deadline after `idle_duration` with nothing to send, no connection and no ticket.
+    fn check_liveness(&self, outcome: &sync::SyncOutcome, idle_duration: Duration) {
+        let SyncSetup { options, seed, uses_random_policy, suspensions, .. } = self.setup;
+        // The longest backoff is a third of the deadline, with a jitter.
+        let limit = (options.deadline / 2).max(options.claim_timeout.saturating_mul(3));
+        let is_stuck =
+            self.now >= options.deadline && idle_duration.saturating_sub(outcome.queued_duration) > limit;
+        assert!(
+            !is_stuck || *uses_random_policy || !suspensions.is_empty(),
+            "the sync with seed {seed} has sent nothing for its last {idle_duration:?}, and ends with {:?}",
+            outcome.result.as_ref().err()
+        );
+    }
+
     fn perform_actions(&mut self) {
         while let Some(action) = self.machine.poll_action() {
             self.outputs.record_output(self.now);
+            self.last_action_time = self.now;
             self.perform_action(action);
         }
     }

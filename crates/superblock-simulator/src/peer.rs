@@ -61,7 +61,7 @@ pub struct SimulatedPeer {
     pub datagrams: DatagramService,
     /// How it relays claims; properly by default.
     pub relay_fault: RelayFault,
-    /// Whether its relay says that every omitted claim is pending; false by default.
+    /// Whether its relay says that every omitted or unready claim is pending; false by default.
     pub marks_all_pending: bool,
     /// How it relays attestations; properly by default.
     pub attestation_fault: AttestationFault,

@@ -254,14 +254,15 @@ impl<'a> Relays<'a> {
             wait = wait.max(delay);
             Some(signed)
         });
-        let delivered = BTreeSet::from_iter(reply.list_claims().map(|(position, _)| position));
-        for (position, prefix) in request.peers.iter().enumerate().filter(|(own, _)| !delivered.contains(own))
-        {
-            let filler = match machine.relay_fault {
+        let claims = BTreeMap::from_iter(reply.list_claims());
+        for (position, prefix) in request.peers.iter().enumerate() {
+            let is_ready = |signed: &SignedClaim| signed.get_unverified_claim().0.is_ready;
+            let filler = match (machine.relay_fault, claims.get(&position)) {
+                (_, Some(signed)) if is_ready(signed) => None,
                 _ if machine.marks_all_pending => self.find_recent_claim(relay.peer, now),
-                RelayFault::None => {
-                    setup.find_peer(prefix).and_then(|peer| self.find_recent_claim(peer, now))
-                }
+                (RelayFault::None, claim) => (setup.find_peer(prefix))
+                    .and_then(|peer| self.find_recent_claim(peer, now))
+                    .filter(|recent| claim.is_none() || is_ready(recent)),
                 _ => None,
             };
             filler.into_iter().for_each(|signed| reply.mark_pending(position, signed.get_unverified_claim()));
@@ -273,8 +274,10 @@ impl<'a> Relays<'a> {
     fn find_recent_claim(&self, peer: usize, now: Duration) -> Option<SignedClaim> {
         let (endpoint, time) = (Endpoint { peer, replica: 0 }, now.saturating_sub(PENDING_DURATION));
         let machine = self.setup.get_machine(endpoint);
-        let context = self.setup.build_context(endpoint, time, 1, self.setup.seed);
-        let (delay, signed) = machine.request_claim(context, Nonce::default())?;
+        // A busy relay asks often, so it hears a peer that loses most requests too.
+        let mut contexts = (0..8).map(|seed| self.setup.build_context(endpoint, time, 1, seed));
+        let (delay, signed) =
+            contexts.find_map(|context| machine.request_claim(context, Nonce::default()))?;
         (machine.datagrams == DatagramService::Answered
             && machine.is_running(time)
             && delay + machine.response_delay + machine.round_trip / 2 <= RELAY_TIMEOUT)

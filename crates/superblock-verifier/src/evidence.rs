@@ -75,6 +75,8 @@ pub struct Peer {
     pub(crate) is_unresolved: bool,
     /// The machines that [cannot be attempted](Evidence::lacks_address).
     pub(crate) addressless_replicas: BTreeSet<usize>,
+    /// The relays whose last answers about it say that its claim is pending. That is no evidence.
+    pub pending_relays: BTreeSet<Endpoint>,
     /// The reply that has refuted all its claims.
     pub wrong_reply: Option<WrongReply>,
     /// The number of headers from it.
@@ -106,6 +108,7 @@ impl Peer {
             is_delisted: false,
             is_unresolved: false,
             addressless_replicas: BTreeSet::new(),
+            pending_relays: BTreeSet::new(),
             wrong_reply: None,
             header_count: 0,
             list_version: 0,
@@ -477,12 +480,17 @@ impl Evidence {
     /// Returns the tips that are not refuted, by descending work. The number of claimants never counts.
     /// Among equals, the stored tip and then a tip with a verified proof come first.
     pub fn rank_tips(&self) -> Vec<TipIndex> {
+        self.rank_tips_by(|_| false)
+    }
+
+    /// The same, where `is_preferred` decides among otherwise equal tips.
+    pub fn rank_tips_by(&self, is_preferred: impl Fn(TipIndex) -> bool) -> Vec<TipIndex> {
         let tips = (0..self.tips.len()).map(TipIndex);
         let mut ranking: Vec<_> = tips.filter(|tip| self.list_claims(*tip).next().is_some()).collect();
         let stored_hash = self.stored.as_ref().map(|stored| stored.proof.tip().hash);
-        ranking.sort_by_key(|index| {
+        ranking.sort_by_cached_key(|index| {
             let Tip { block, proof, .. } = self.get_tip(*index);
-            Reverse((block.work, Some(block.hash) == stored_hash, proof.is_some()))
+            Reverse((block.work, Some(block.hash) == stored_hash, proof.is_some(), is_preferred(*index)))
         });
         ranking
     }

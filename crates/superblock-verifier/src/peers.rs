@@ -105,15 +105,17 @@ impl Evidence {
         self.peers[endpoint.peer].addressless_replicas.contains(&endpoint.replica)
     }
 
-    /// Returns whether a claim of `peer` answers for all its machines: it supports `winner`, is not behind it, and
+    /// Returns whether a claim of `peer` answers for all its machines: it is ready, is on the chain of `winner` or near it, is not behind it, and
     /// [may do so](Self::accepts_any_machine).
     fn has_sufficient_claim(&self, peer: PeerIndex, winner: TipIndex) -> bool {
         // The winner could be a short fork from the tip of a machine that lags. A relay can choose such a machine
         // even if the client knows only one of that peer.
         self.accepts_any_machine(peer)
             && self.list_peer_claims(peer).any(|claim| {
-                self.is_support(claim, winner, RequestId::default())
-                    && self.get_tip(claim.tip).block.work >= self.get_tip(winner).block.work
+                let [work, winner_work] = [claim.tip, winner].map(|tip| self.get_tip(tip).block.work);
+                let is_sibling =
+                    || work == winner_work && claim.ready_request.is_some() && self.is_near(winner, claim);
+                work >= winner_work && (self.is_support(claim, winner, RequestId::default()) || is_sibling())
             })
     }
 

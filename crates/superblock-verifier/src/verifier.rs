@@ -385,13 +385,18 @@ impl Verifier {
         let peers: Vec<_> = peers
             .iter()
             .filter(|peer| {
-                self.evidence.peers[peer.0].is_drawn
+                let is_advisory = self.evidence.has_one_machine(**peer)
+                    && self.evidence.advisory_machines.contains_key(&Endpoint { peer: peer.0, replica: 0 });
+                (self.evidence.peers[peer.0].is_drawn || is_advisory)
                     && self.evidence.peers[peer.0].candidate.signing_key.is_some()
             })
             .take(MAXIMUM_RELAYED_PEERS)
             .copied()
             .collect();
-        peers.iter().for_each(|peer| self.evidence.peers[peer.0].is_asked = true);
+        for peer in &peers {
+            let peer = &mut self.evidence.peers[peer.0];
+            peer.is_asked |= peer.is_drawn;
+        }
         let keys = peers.iter().map(|peer| shorten_key(&self.evidence.peers[peer.0].candidate.key)).collect();
         let state = self.get_request_mut(id);
         let request = Request::Relay(RelayRequest { nonce: state.nonce.value, peers: keys });
@@ -610,12 +615,26 @@ impl Verifier {
     /// is an omission, and an omission has no effect.
     pub fn add_relayed_claims(&mut self, id: RequestId, relayed: &RelayedClaims) {
         let root = relayed.compute_root(&self.requests[&id].nonce.value);
-        let mut peers: Vec<_> =
-            std::mem::take(&mut self.get_request_mut(id).relayed_peers).into_iter().map(Some).collect();
+        let (source, peers) =
+            (self.requests[&id].endpoint, std::mem::take(&mut self.get_request_mut(id).relayed_peers));
+        let mut unseen_peers = Vec::from_iter(peers.iter().copied().map(Some));
         for (position, signed) in relayed.list_claims() {
-            if let Some((peer, root)) = peers.get_mut(position).and_then(Option::take).zip(root) {
-                self.verify_claim(peer, id, Some((relayed, root)), &signed);
+            let Some((peer, root)) = unseen_peers.get_mut(position).and_then(Option::take).zip(root) else {
+                continue;
+            };
+            let (endpoint, nonce) =
+                (Endpoint { peer: peer.0, replica: 0 }, RequestNonce { value: root, seed: None });
+            let is_valid = match self.evidence.find_drawn_peer(endpoint) {
+                Some(_) => self.verify_claim(peer, id, Some((relayed, root)), &signed).is_some(),
+                None => self.add_signed_advisory_claim(endpoint, id, &nonce, &signed),
+            };
+            if is_valid && signed.get_unverified_claim().0.is_ready {
+                self.evidence.peers[peer.0].pending_relays.clear();
             }
+        }
+        for (position, peer) in peers.into_iter().enumerate() {
+            let relays = &mut self.evidence.peers[peer.0].pending_relays;
+            _ = if relayed.is_pending(position) { relays.insert(source) } else { relays.remove(&source) };
         }
         self.record_answer(id, |_| true);
     }

@@ -25,8 +25,9 @@ pub const MAXIMUM_RELAYED_CLAIMS_BYTES: usize =
 /// Covers the longest path, and the numbers and lengths around it.
 pub(crate) const MAXIMUM_RELAY_PATH_BYTES: usize = 8 + MAXIMUM_DEPTH * size_of::<Nonce>();
 const LEAF_DOMAIN: u8 = 0x12;
-/// An omitted claim is *pending* for this long after its peer's last reply to the relay. That covers a restart.
-pub const PENDING_DURATION: Duration = Duration::from_secs(5);
+/// An omitted claim is *pending* for this long after its peer's last reply to the relay. That covers a restart, and the time
+/// that the monitors need to mark a dead peer.
+pub const PENDING_DURATION: Duration = Duration::from_secs(8);
 /// Added to the position of a pending claim. Earlier releases ignore a position that their request lacks.
 const PENDING_FLAG: u8 = 0x80;
 
@@ -87,15 +88,19 @@ impl RelayedClaims {
         claims.take(MAXIMUM_RELAYED_PEERS)
     }
 
-    /// Returns whether the relay says that the peer at `position` is alive, and has only missed this batch. Nobody can verify that.
+    /// Returns whether the relay says that the peer at `position` will soon give a ready claim: it is alive and has missed this batch,
+    /// or has only just become unready. Nobody can verify that.
     pub fn is_pending(&self, position: usize) -> bool {
         let mut signatures = self.groups.iter().flat_map(|group| &group.signatures);
         signatures.any(|(other, _)| usize::from(*other) == position + usize::from(PENDING_FLAG))
     }
 
-    /// Marks the omitted claim at `position` as pending. The mark needs a group, so a reply without one gets that of `filler`.
+    /// Marks the claim at `position` as pending. The mark needs a group, so a reply without one gets that of `filler`.
+    /// A reply with [`MAXIMUM_RELAYED_PEERS`] claims and marks has no room for it.
     pub fn mark_pending(&mut self, position: usize, filler: (Claim, ClaimDetails)) {
-        if self.groups.is_empty() {
+        if self.groups.iter().map(|group| group.signatures.len()).sum::<usize>() >= MAXIMUM_RELAYED_PEERS {
+            return;
+        } else if self.groups.is_empty() {
             self.groups.push(ClaimGroup { claim: filler.0, details: filler.1, signatures: Vec::new() });
         }
         self.groups[0].signatures.push((position as u8 | PENDING_FLAG, ClaimSignature::default()));

@@ -68,7 +68,8 @@ pub struct ListUpdate<'a> {
     /// Whether the wallet has no version, so that a list can be older than the shipped peers.
     accepts_any_version: bool,
     remembers_failures: bool,
-    /// Whether a source waits for the others of its version. After a failed call, most may be dead.
+    /// Whether a source waits for the others of its version. After a failed call most may be dead, and a hello triggers
+    /// an update only on an idle network.
     is_sequential: bool,
     /// The versions that the peers have named.
     answers: Vec<ListSource>,
@@ -105,7 +106,7 @@ impl<'a> ListUpdate<'a> {
             requirement,
             accepts_any_version: requirement.minimum_version == 1,
             remembers_failures: false,
-            is_sequential: !matches!(trigger, ListTrigger::Failure(..)),
+            is_sequential: !matches!(trigger, ListTrigger::Failure(..) | ListTrigger::Hello(..)),
             answers: Vec::new(),
             entry: None,
             next_machines: Vec::new(),
@@ -130,7 +131,7 @@ impl<'a> ListUpdate<'a> {
         match trigger {
             ListTrigger::Hello(entry, mut machines, timeout) if !update.has_failed(entry.0) => {
                 machines.retain(|machine| machine.peer != entry.0.peer);
-                (update.answers, update.entry, update.step) = (vec![entry], Some(entry.0), Step::Hellos);
+                (update.answers, update.step) = (vec![entry], Step::Hellos);
                 (update.next_machines, update.timeout) = (machines, timeout);
             }
             ListTrigger::Hello(..) => {}
@@ -327,7 +328,8 @@ impl QueryHandler for ListUpdate<'_> {
                 self.end_time = exchanges.get_time() + self.timeout;
             }
             // A hedge must leave a short call time for its sync.
-            let timeout = self.end_time.saturating_sub(exchanges.get_time()).max(exchanges.setup.deadline / 4);
+            let timeout =
+                self.end_time.saturating_sub(exchanges.get_time()).max(exchanges.setup.deadline / 4);
             exchanges.set_timeout(timeout.min(self.timeout));
             let request = match self.step {
                 Step::Versions | Step::Reachability => Request::Details,

@@ -16,6 +16,7 @@ mod filtered_datagrams;
 mod fixture;
 mod forking_miners;
 mod header_budget;
+mod holds;
 mod honest_reorgs;
 mod hostile_minority;
 mod inherited_audit;

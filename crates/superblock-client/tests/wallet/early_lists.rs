@@ -31,7 +31,7 @@ async fn delisted_staller_blocks_no_call_even_as_its_entry() {
                 .all(|request| matches!(request, DatagramRequest::Hello { .. }))
         );
         assert!(listed.expect_peers(1..9).await < Duration::from_millis(300));
-        assert_eq!(listed.network.count_connections(), 1);
+        assert_eq!(listed.network.count_connections(), 2);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Signed lists with roles.
 
-use std::ops::Range;
+use std::{ops::Range, sync::atomic::Ordering};
 
 use superblock_client::{ClientError, PeerListError};
 use superblock_wire::{KeyPair, NetworkFile, PeerList, Roles, SignedPeerList, datagram::DatagramRequest};
@@ -44,6 +44,22 @@ async fn list_that_the_monitors_name_is_fetched_before_the_draw() {
                 .iter()
                 .any(|request| matches!(request, DatagramRequest::Claim { .. }))
         );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_list_is_downloaded_once_with_monitors_or_under_load() {
+    for (has_monitors, is_busy) in [(true, true), (true, false), (false, true)].repeat(4) {
+        let mut network = create_network();
+        if !has_monitors {
+            network.network_file.roles = Roles::default();
+        }
+        network.peers.iter().for_each(|node| node.is_busy.store(is_busy, Ordering::Relaxed));
+        publish_list(&network, &sign_list(&network, 5, 0..15, network.network_file.roles.clone()));
+        let client = network.open_client();
+        expect_verified(&client).await;
+        assert_eq!(network.count_connections(), 1, "has_monitors {has_monitors}, is_busy {is_busy}");
+        assert_eq!(client.sync(TIMEOUT).await.unwrap().list_version, 5);
     }
 }
 

@@ -45,6 +45,8 @@ pub enum PopulationCase {
     Burst,
     /// During the second phase, a random node loses power for 5 s, every 2 to 3 s.
     PowerLoss,
+    /// At the start of the second phase, one node loses power for all of that phase.
+    Outage,
     /// 7 nodes of unlimited capacity serve a superblock fork.
     Fork,
     /// 7 nodes of unlimited capacity claim the honest tip first, omit every relayed claim and send no data.
@@ -59,6 +61,7 @@ impl PopulationCase {
             Self::Overload => &[(3000, 5), (18_000, 20), (3000, 30)],
             Self::Burst => &[(3000, 5), (60_000, 2), (3000, 30)],
             Self::PowerLoss => &[(6000, 5), (6000, 30), (6000, 30)],
+            Self::Outage => &[(9000, 5), (9000, 3), (9000, 10), (9000, 20)],
             Self::Fork => &[(2500, 10), (5000, 15), (1000, 30)],
         }
     }
@@ -218,6 +221,9 @@ fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<Population
         for time in draw_times(times, || draw_duration(random, 2000..=3000)) {
             peers[random.random_range(0..NODE_COUNT)].outages.push(time..time + POWER_LOSS_DURATION);
         }
+    }
+    if let (PopulationCase::Outage, [_, (_, times), ..]) = (case, &phases[..]) {
+        peers[0].outages.push(times.clone());
     }
     let stored = build_stored_chain(&build_branch(&honest, SHORT_BLOCK_COUNT - OFFLINE_BLOCK_COUNT, 0, 0));
     let mut sync =

@@ -118,3 +118,38 @@ fn phones_that_meet_an_overload_during_a_fork_make_few_connects() {
     let report = run_overload_during_fork();
     assert!(report.rows.iter().all(|row| row.connections_per_sync < 0.4), "{report}");
 }
+
+/// Returns the rows of half of the capacity without monitors: before one node's outage, during it, for the next 10 s, and then.
+fn run_outage(outage_seconds: u32) -> PopulationReport {
+    let options = PopulationOptions {
+        seed: 1,
+        cases: vec![PopulationCase::Outage],
+        phases: [5, outage_seconds, 10, 10].map(|seconds| (9000, seconds)).to_vec(),
+        scale: 200,
+        has_relays: true,
+        direct_peer_count: 8,
+    };
+    let report = run_population(&options, &ProgressBar::hidden());
+    assert!(report.rows.iter().all(|row| row.verified_count == row.sync_count), "{report}");
+    report
+}
+
+#[test]
+fn a_node_serves_again_after_a_short_outage() {
+    let report = run_outage(3);
+    assert!(
+        report.rows[2..].iter().all(|row| row.p99_seconds < 3.0 && row.connections_per_sync < 0.02),
+        "{report}"
+    );
+}
+
+/// The full attempts at the dead node take all of its time for receiving when it returns, so no relay hears it.
+#[test]
+#[should_panic(expected = "L10: ")]
+fn a_node_serves_again_after_a_long_outage() {
+    let report = run_outage(15);
+    assert!(
+        report.rows[3].p99_seconds < 3.0,
+        "L10: the full attempts keep a node down that has returned: {report}"
+    );
+}

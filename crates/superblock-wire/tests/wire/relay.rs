@@ -158,3 +158,16 @@ fn a_node_and_a_peer_of_release_0_4_0_authenticate_each_other() {
     assert!(first.verify_request(&decode_as_released(&repeat_request(&second).encode())));
     assert_eq!(repeat_request(&first).encode()[..59], released_bytes);
 }
+
+#[test]
+fn pending_marks_survive_the_encoding_and_are_no_claims() {
+    let batch = create_batch(1);
+    let claims = [sign_root(0, 0, batch.root(), 1)];
+    for claim_count in [0, 1] {
+        let mut reply = batch.build_reply(0, claims[..claim_count].iter().enumerate());
+        reply.mark_pending(31, PROVER.get_claim());
+        let reply: RelayedClaims = decode(&encode(&reply)).unwrap();
+        assert_eq!(Vec::from_iter((0..MAXIMUM_RELAYED_PEERS).filter(|own| reply.is_pending(*own))), [31]);
+        assert_eq!(reply.list_claims().count(), claim_count);
+    }
+}

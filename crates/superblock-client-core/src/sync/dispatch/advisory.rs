@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_verifier::{AdvisoryGap, Endpoint, RequestId, Round, TipIndex};
+use superblock_verifier::{AdvisoryGap, Endpoint, PeerIndex, RequestId, Round, TipIndex};
 
 use super::{
     link_check::LinkCheck,
@@ -104,7 +104,9 @@ impl AdvisoryRequests {
         let gaps = &plan.advisory.gaps;
         let claim_gaps =
             gaps.iter().filter(|(_, gap)| *gap == AdvisoryGap::Claim).map(|(endpoint, _)| *endpoint);
-        let unheard = BTreeSet::from_iter(state.evidence().list_unheard_machines().chain(claim_gaps));
+        let mut unheard = BTreeSet::from_iter(state.evidence().list_unheard_machines().chain(claim_gaps));
+        let held_peers = state.hold_down_peers(scheduler);
+        unheard.retain(|endpoint| !held_peers.contains(&PeerIndex(endpoint.peer)));
         let timeout = state.verifier.get_advisory_timeout();
         // An outage that has delayed the quorum may have hidden these answers too, so they get a new request.
         let is_first_quorum = state.has_quorum() && !std::mem::replace(&mut self.has_had_quorum, true);

@@ -51,12 +51,13 @@ impl SyncState {
             && self.table.list_answering_machines().all(|endpoint| self.is_marked(endpoint))
     }
 
-    /// Leaves the marked peers out of the draw, and stops using them as entries.
+    /// Leaves the marked peers out of the draw, and makes them the last choice as entries.
     pub(super) fn apply_marks(&mut self) {
         self.verifier.exclude_marked_peers();
         let marked_peers =
             (0..self.evidence().peers().len()).map(PeerIndex).filter(|peer| self.evidence().is_marked(*peer));
         for endpoint in Vec::from_iter(marked_peers.flat_map(|peer| self.list_machines(peer))) {
+            self.marked_entries.extend((!self.entries.is_rejected(endpoint)).then_some(endpoint));
             self.entries.reject_entry(endpoint);
         }
         let further_count = self.evidence().policy().peer_count - self.options.peer_count;
@@ -135,7 +136,7 @@ impl AttestationFetch {
         for (id, _) in self
             .requests
             .iter()
-            .filter(|(id, _)| !state.is_loaded && !state.is_in_flight(*id))
+            .filter(|(id, _)| !state.is_loaded() && !state.is_in_flight(*id))
             .collect::<Vec<_>>()
         {
             state.entries.reject_entry(state.table.entries()[id].endpoint);
@@ -187,7 +188,7 @@ impl AttestationFetch {
         }
         // Silence of all machines may be due to the link.
         let is_silent = self.hedge_count > 1 && state.table.status_count() == self.status_count;
-        let count = if state.is_loaded || is_silent {
+        let count = if state.is_loaded() || is_silent {
             1
         } else {
             FIRST_HEDGE_SIZES.get(self.hedge_count).copied().unwrap_or(2)
@@ -198,7 +199,7 @@ impl AttestationFetch {
         // Each further machine of a loaded network would only add a ticket.
         let entry = state.list_entries().find(|entry| !state.is_marked(*entry));
         let is_early = entry.is_some() && self.hedge_count < FIRST_HEDGE_SIZES.len();
-        if state.is_loaded && state.table.has_had_ticket() && (state.has_ticket() || is_early) {
+        if state.is_loaded() && state.table.has_had_ticket() && (state.has_ticket() || is_early) {
             return Vec::from_iter(entry);
         }
         let machines = state.entries.list_candidates(count, |endpoint| {

@@ -92,7 +92,7 @@ pub(super) fn send_claim_requests(
 }
 
 fn get_refresh_interval(state: &SyncState, plan: &Plan, endpoint: Endpoint) -> Duration {
-    if state.is_loaded || !plan.known_tip_peers.contains(&PeerIndex(endpoint.peer)) {
+    if state.is_loaded() || !plan.known_tip_peers.contains(&PeerIndex(endpoint.peer)) {
         return REFRESH_INTERVAL;
     }
     let factor = 2u32.saturating_pow(state.get_machine(endpoint).known_tip_refresh_count.saturating_sub(1));

@@ -45,7 +45,6 @@ impl Controls {
     ) -> Duration {
         self.remove_ended_requests(state);
         self.test_flood(state);
-        let is_loaded = state.table.machines().values().any(|machine| machine.is_busy);
         if state.reaches_only_websockets() {
             state.verifier.timeouts_mut().waive_controls();
         }
@@ -65,8 +64,10 @@ impl Controls {
         } else if now < self.next_step_time {
             return self.next_step_time;
         }
-        let burst_count =
-            STEP_REQUEST_COUNTS.get(self.step_count).copied().filter(|_| !is_loaded && !self.is_lagging);
+        let burst_count = STEP_REQUEST_COUNTS
+            .get(self.step_count)
+            .copied()
+            .filter(|_| !state.may_be_loaded() && !self.is_lagging);
         let carrier = if datagram_time <= now { Carrier::Datagram } else { Carrier::Stream };
         self.send_step(state, carrier, burst_count.unwrap_or(1));
         self.step_count += 1;

@@ -14,7 +14,7 @@ use superblock_wire::message::shorten_hash;
 
 use super::state::{MachineStatus, Purpose, SyncState};
 use crate::{
-    requests::{BUSY_DELAY, Entry, Machine, SHORT_WAIT},
+    requests::{BUSY_DELAY, Entry, SHORT_WAIT},
     sync::{
         Transport,
         plan::{ProofExtent, may_extend},
@@ -86,6 +86,17 @@ impl SyncState {
             && self.table.entries().values().any(|entry| entry.endpoint == endpoint && entry.needs_admission)
     }
 
+    /// Returns whether `endpoint` has stated `tip` as its own in the reply to a hello.
+    pub(super) fn has_stated_tip(&self, endpoint: Endpoint, tip: TipIndex) -> bool {
+        let hash = shorten_hash(&self.evidence().get_tip(tip).block().hash);
+        self.table.get_machine(endpoint).stated_tip.is_some_and(|stated| stated.hash == hash)
+    }
+
+    /// Returns whether `tip` is that of an entry, which can serve its proof without a further admission.
+    pub(in crate::sync) fn is_entry_tip(&self, tip: TipIndex) -> bool {
+        self.list_entries().any(|entry| self.has_stated_tip(entry, tip))
+    }
+
     pub(super) fn is_waiting(&self, endpoint: Endpoint) -> bool {
         self.table.get_machine(endpoint).get_due_time(self.clock().elapsed()).is_some()
     }
@@ -116,37 +127,6 @@ impl SyncState {
         2 * count_peers(&mut evidence.list_valid_claims().filter(is_near))
             < count_peers(&mut evidence.list_valid_claims())
             && !evidence.is_attested_block(tip)
-    }
-
-    /// Returns whether a quarter of the machines that have answered are busy and have no disputed tip, and [`Self::may_be_loaded`].
-    fn has_load_report(&self) -> bool {
-        let (evidence, machines) = (self.evidence(), self.list_load_reporters());
-        let busy_machines = machines.clone().filter(|(endpoint, machine)| {
-            let mut claims = evidence.list_peer_claims(PeerIndex(endpoint.peer));
-            machine.is_busy && claims.next().is_none_or(|claim| !self.is_disputed(claim.tip))
-        });
-        self.count_idle_machines().max(1) <= 3 * busy_machines.count() && self.may_be_loaded()
-    }
-
-    /// Returns whether a machine is busy, and at most two thirds of the draw have said that they are not. The idle side of a
-    /// fork is heard first.
-    pub(in crate::sync) fn may_be_loaded(&self) -> bool {
-        let draw_size = self.evidence().list_drawn_peers().count().max(self.options.peer_count);
-        self.list_load_reporters().any(|(endpoint, machine)| machine.is_busy && !self.is_refuted(*endpoint))
-            && 3 * self.count_idle_machines() <= draw_size.saturating_mul(2)
-    }
-
-    /// Returns the machines whose replies say something about the network's load. Those of the *down* peers do not.
-    fn list_load_reporters(&self) -> impl Iterator<Item = (&Endpoint, &Machine)> + Clone {
-        self.table.machines().iter().filter(|(endpoint, _)| {
-            !self.down_machines.contains(endpoint) || self.evidence().find_drawn_peer(**endpoint).is_some()
-        })
-    }
-
-    fn count_idle_machines(&self) -> usize {
-        self.list_load_reporters()
-            .filter(|(_, machine)| !machine.is_busy && machine.answered_at.is_some())
-            .count()
     }
 
     /// Returns the time from which the open request `id` counts as lost, or as deferred for long.
@@ -193,8 +173,7 @@ impl SyncState {
             machine.queued_at.is_some_and(|time| Some(time) <= latest_start)
                 && !machine.get_due_time(self.clock().elapsed()).is_some_and(is_awaited)
         });
-        let busy_count = self.table.machines().values().filter(|machine| machine.is_busy).count();
-        let is_loaded = self.is_loaded || (busy_count >= 3 && self.may_be_loaded());
+        let is_loaded = self.is_loaded() || (self.may_be_loaded() && self.list_busy_machines().count() >= 3);
         is_lasting
             && (!is_loaded || self.evidence().is_attested())
             && !self.evidence().is_attested_block(claim.tip)
@@ -238,7 +217,7 @@ impl SyncState {
     /// Returns whether the next rounds about a tip are hedged in pairs and without a queue delay. No monitor can mark a peer that claims
     /// the right tip and withholds its data, and the nodes of an attested sync would report an overload.
     pub(super) fn suspects_impostors(&self, waiting_round_count: usize) -> bool {
-        self.evidence().is_attested() && !self.is_loaded && waiting_round_count <= PROMPT_HEDGE_LIMIT
+        self.evidence().is_attested() && !self.is_loaded() && waiting_round_count <= PROMPT_HEDGE_LIMIT
     }
 
     pub(in crate::sync) fn is_flooded(&self) -> bool {
@@ -365,13 +344,13 @@ impl SyncState {
 
     /// Records the delays of the open requests.
     pub(in crate::sync) fn update_machines(&mut self) {
-        (self.minority_cache, self.is_loaded) = (Default::default(), self.has_load_report());
+        (self.minority_cache, self.load) = (Default::default(), self.compute_load());
         let overdue = self.list_requests().filter(|(_, entry, purpose)| self.is_overdue(entry, *purpose));
         let delays = overdue.map(|(_, entry, purpose)| {
             let delay = entry.first_attempt_at.map_or(Duration::ZERO, |time| self.now().saturating_sub(time));
             let is_slow = match purpose {
                 // The plan answers slow claimants with a wider draw, which would add to the load.
-                Purpose::Round { tip, .. } if self.is_loaded && !self.is_disputed(tip) => {
+                Purpose::Round { tip, .. } if self.is_loaded() && !self.is_disputed(tip) => {
                     self.now() >= entry.pending_since.saturating_add(self.evidence().policy().request_timeout)
                 }
                 Purpose::Round { .. } => true,

@@ -3,6 +3,7 @@
 //! | module | job |
 //! |---|---|
 //! | `state`, `machines` | the open requests, and how each machine has answered |
+//! | `load`, `holds` | whether the network is loaded, and what then waits for the entry |
 //! | `attestations`, `prefetch` | what the entry is asked before the draw |
 //! | `claims`, `relays`, `rounds`, `updates` | which machines get the plan's requests |
 //! | `advisory` | what undrawn machines are asked about their own tips |
@@ -18,7 +19,9 @@ mod backoff;
 mod claims;
 mod complaints;
 mod controls;
+mod holds;
 mod link_check;
+mod load;
 mod machines;
 mod prefetch;
 #[cfg(feature = "random-policy")]
@@ -159,9 +162,12 @@ impl Dispatcher {
                 return Preparation::NewerList(version, state.select_list_sources());
             }
         }
-        // A newer list may have replaced the monitors.
-        let machines =
-            state.table.machines().iter().filter(|_| entry.is_some() && !state.evidence().is_attested());
+        // A newer list may have replaced the monitors. The peers must then be asked for their versions, which under load
+        // only their relayed claims do.
+        let is_checked = entry.is_some()
+            && !state.evidence().is_attested()
+            && (self.monitors.is_some() || !state.is_loaded());
+        let machines = state.table.machines().iter().filter(|_| is_checked);
         if let Some((version, source)) =
             machines.filter_map(|(source, machine)| Some((machine.greeting?.list_version, *source))).max()
             && state.list_version.is_some_and(|own| own < version)
@@ -293,6 +299,7 @@ impl Dispatcher {
         let due_time = self.find_queue_end(state).map(|(time, _)| time);
         let outcome = report::build_outcome(state, result, due_time);
         state.cancel_all_requests();
+        state.hold_times = Default::default();
         (self.relays, self.advisory, self.backoff, self.controls, self.admission) = Default::default();
         outcome
     }

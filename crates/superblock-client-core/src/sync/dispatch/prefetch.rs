@@ -94,7 +94,7 @@ pub(super) fn find_prefetching_tip(state: &SyncState, plan: &Plan) -> Option<Tip
 /// An entry cannot prolong that time with its chunks, except by stopping the link's clock.
 fn find_late_time(state: &SyncState, id: RequestId) -> Option<Duration> {
     let entry = state.table.entries().get(&id).filter(|entry| entry.is_sent() && !entry.has_failed())?;
-    let delay = state.get_hedge_delay().saturating_add(BUSY_DELAY * u32::from(state.is_loaded));
+    let delay = state.get_hedge_delay().saturating_add(BUSY_DELAY * u32::from(state.is_loaded()));
     let overdue_time = entry.first_sent_at?.saturating_add(delay);
     Some(if entry.progress_at.is_some() { overdue_time } else { overdue_time.min(state.find_loss_time(id)) })
 }
@@ -105,7 +105,7 @@ pub(super) fn continue_prefetch(state: &mut SyncState, scheduler: &mut Scheduler
     if find_late_time(state, id).is_some_and(|time| state.now() < time) {
         scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
         scheduler.wake_at(find_late_time(state, id).unwrap_or(Duration::MAX));
-    } else if state.is_loaded && !state.table.get_machine(endpoint).is_busy {
+    } else if state.is_loaded() && !state.table.get_machine(endpoint).is_busy {
         // It has lied about the load, or does not share it.
         state.entries.reject_entry(endpoint);
     }

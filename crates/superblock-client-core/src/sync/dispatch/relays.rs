@@ -2,6 +2,7 @@
 //!
 //! On an idle network each claim is first asked for directly. A lost one, and every one on a loaded network, goes into one request to a
 //! *source*. Its answer tells a dead peer from a lossy link: only a claim that it omits gets the full attempt, and only once the sync has a quorum.
+//! A [held](super::holds) claim is asked for only there.
 //!
 //! Without a quorum, the silent peers may all be overloaded and the source hostile. Each is then asked at most once, and the sync
 //! looks for another entry: one answered hello ends its repeats with a ticket. See `journal/admission.md`.
@@ -14,17 +15,18 @@ use superblock_wire::relay::MAXIMUM_RELAYED_PEERS;
 
 use super::{
     claims::is_awaiting_claim,
+    holds::Holds,
     state::{Purpose, SyncState},
 };
 use crate::{
-    requests::{BUSY_DELAY, Entry},
+    requests::Entry,
     scheduler::{Need, Priority, Scheduler},
     sync::{Transport, plan::Plan},
 };
 
-/// A relay starts a batch at this interval, and then waits for a silent peer for at most [`PEER_TIMEOUT`].
+/// A relay starts a batch at this interval, and then waits for a silent peer for at most 400 ms.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
-const PEER_TIMEOUT: Duration = Duration::from_millis(400);
+pub(super) const RELAY_SERVICE_TIME: Duration = BATCH_INTERVAL.saturating_add(Duration::from_millis(400));
 /// The most relay requests for one claim once the sync has a quorum, and the most to one source.
 const REQUEST_LIMIT: usize = 3;
 const SOURCE_REQUEST_LIMIT: usize = 2;
@@ -35,15 +37,10 @@ struct Relay {
     source: Endpoint,
     /// The requests for claims that it stands in for.
     claim_ids: Vec<RequestId>,
-    opened_at: Duration,
-    /// Once it has ended, the time from which its omissions are worth another request.
-    retry_time: Option<Duration>,
+    has_ended: bool,
     /// Whether its source has brought so many claims that it is neither hostile nor starved.
     has_delivered: bool,
-    /// Whether neither it nor the sync before it has been delayed.
-    is_prompt: bool,
-    /// Whether its omissions show that those peers are silent. An overloaded relay omits live ones too, and their full attempts would
-    /// add to the overload. So after a delay only a second omission counts.
+    /// Whether its omissions show that those peers are silent.
     is_credible: bool,
 }
 
@@ -59,11 +56,12 @@ enum Stage {
 #[derive(Debug, Default)]
 pub(super) struct Relays {
     relays: Vec<Relay>,
+    holds: Holds,
     has_started: bool,
     has_seen_load: bool,
     /// Whether the sync has a quorum, or has had one by datagram. A wider draw does not undo what that has shown about the network.
     has_had_quorum: bool,
-    /// Whether the search for a further entry has ended without a sign of load.
+    /// Whether the search for a further entry has ended without one.
     lacks_entries: bool,
     /// The claims whose stage is [`Stage::Failed`].
     failed_ids: Vec<RequestId>,
@@ -113,14 +111,11 @@ impl Relay {
             earlier_relays.iter().rfind(|other| other.source == self.source && other.has_delivered);
         let count = state.evidence().claims().iter().filter(|claim| claim.request == self.id).count();
         // An idle node on a fork has a reason to omit the claims of loaded ones, and an overloaded one loses most.
-        let (is_busy, length) = (state.table.get_machine(self.source).is_busy, self.claim_ids.len());
+        let is_busy = state.table.get_machine(self.source).is_busy;
+        let length = self.claim_ids.iter().filter(|id| !state.is_pending_claim(**id)).count();
         self.has_delivered =
-            2 * count > length || (is_busy && 4 * count >= length) || last_delivery.is_some();
-        let (timeout, elapsed) = (state.table.get_retransmission_timeout(), state.clock().elapsed());
-        let limit = timeout + BATCH_INTERVAL + PEER_TIMEOUT;
-        self.is_prompt = state.now() <= self.opened_at + limit
-            && last_delivery.map_or(elapsed <= limit + 4 * timeout, |other| other.is_prompt);
-        self.retry_time = Some(state.now() + (elapsed / 4).min(BUSY_DELAY));
+            2 * count > length || (is_busy && 4 * count >= length.max(1)) || last_delivery.is_some();
+        self.has_ended = true;
     }
 }
 
@@ -157,26 +152,21 @@ impl Relays {
         let may_be_loaded = state.may_be_loaded();
         // The idle machines are heard first. Their failures say nothing once others turn out to be busy.
         if may_be_loaded && !std::mem::replace(&mut self.has_seen_load, true) {
-            self.failed_ids.clear();
+            (self.failed_ids, self.lacks_entries) = Default::default();
         }
         for index in 0..self.relays.len() {
             let (earlier_relays, [relay, ..]) = self.relays.split_at_mut(index) else { break };
-            if relay.retry_time.is_none()
-                && state.table.entries().get(&relay.id).is_none_or(Entry::has_failed)
-            {
+            if !relay.has_ended && state.table.entries().get(&relay.id).is_none_or(Entry::has_failed) {
                 state.cancel_requests(|_, id, _| id == relay.id);
                 relay.record_end(state, earlier_relays);
             }
-            let is_confirmation = earlier_relays.iter().any(|other| {
-                other.has_delivered && relay.claim_ids.iter().all(|id| other.claim_ids.contains(id))
-            });
-            relay.is_credible = relay.retry_time.is_some()
-                && (!may_be_loaded || is_confirmation || (relay.has_delivered && relay.is_prompt));
+            relay.is_credible = relay.has_ended && (!may_be_loaded || relay.has_delivered);
         }
         let is_held = suspects_overload(state) && !self.has_had_quorum;
         let claims = state.list_requests().filter(|(id, entry, _)| {
             (entry.is_sent() || is_held)
                 && self.get_stage(*id) == Stage::Omitted
+                && !state.is_pending_claim(*id)
                 && (entry.flight_count > 1 || !state.is_in_flight(*id))
                 && !state.evidence().nodes()[entry.endpoint.peer].has_answered()
         });
@@ -200,7 +190,8 @@ impl Relays {
         let claims = state.list_requests().filter(|(id, _, purpose)| {
             matches!(purpose, Purpose::Claim(_)) && is_awaiting_claim(state, plan, *id)
         });
-        let ids = Vec::from_iter(claims.map(|(id, ..)| id));
+        let mut ids = Vec::from_iter(claims.map(|(id, ..)| id));
+        let lacks_entry = !is_unreachable && self.holds.hold_claims(state, scheduler, &mut ids);
         let (mut direct_count, mut relayed_ids) = (self.count_direct_requests(state), Vec::new());
         let (has_quorum, may_be_loaded, mut direct_ids) =
             (state.has_quorum(), state.may_be_loaded(), Vec::new());
@@ -221,7 +212,7 @@ impl Relays {
                 relayed_ids.push(id);
             }
         }
-        let needs_entry = self.send_relay_request(state, scheduler, relayed_ids);
+        let needs_entry = self.send_relay_request(state, scheduler, relayed_ids) || lacks_entry;
         // An idle machine that answers only over Noise shows that silence by datagram need not be an overload.
         let has_stream_peer = state.table.has_fallback_answer()
             && state
@@ -229,7 +220,7 @@ impl Relays {
                 .list_answering_machines()
                 .map(|endpoint| state.table.get_machine(endpoint))
                 .any(|machine| !machine.is_busy && !machine.has_datagram_answer);
-        let may_repeat = self.has_had_quorum || has_stream_peer || (self.lacks_entries && !may_be_loaded);
+        let may_repeat = self.has_had_quorum || has_stream_peer || self.lacks_entries;
         let select_priority = |id: RequestId| {
             let (entry, is_direct) = (&state.table.entries()[&id], direct_ids.contains(&id));
             let (machine, is_relayable) =
@@ -293,20 +284,14 @@ impl Relays {
             self.list_relays(first_id).filter(|relay| state.table.entries().contains_key(&relay.id));
         let (requests, sources): (Vec<_>, Vec<_>) = open_relays.map(|relay| (relay.id, relay.source)).unzip();
         let used_sources = Vec::from_iter(self.list_relays(first_id).map(|relay| relay.source));
-        let first_omission =
-            self.list_relays(first_id).find(|relay| relay.has_delivered && !relay.is_credible);
-        let retry_time = first_omission.and_then(|relay| relay.retry_time);
-        if retry_time.is_some_and(|time| !scheduler.is_due(state.verifier.timeouts(), time)) {
-            return false;
-        }
         let is_exhausted = match has_quorum {
-            true => used_sources.len() >= REQUEST_LIMIT + usize::from(retry_time.is_some()),
+            true => used_sources.len() >= REQUEST_LIMIT,
             false => self.has_exhausted_relays(state, first_id),
         };
         let may_ask = !is_exhausted || (!has_quorum && self.failed_ids.contains(&first_id));
         let source = self.select_source(state, first_id).filter(|_| may_ask);
         let is_hedge = source.is_some_and(|source| !sources.contains(&source)) && !may_be_loaded;
-        let service_time = if is_hedge { BATCH_INTERVAL } else { BATCH_INTERVAL + PEER_TIMEOUT };
+        let service_time = if is_hedge { BATCH_INTERVAL } else { RELAY_SERVICE_TIME };
         let priority = if self.relays.is_empty() { Priority::Normal } else { Priority::Fallback };
         let need = Need { requests: &requests, candidates: source.as_slice(), priority, service_time };
         scheduler.serve_need(state, need, |state, source| {
@@ -316,10 +301,8 @@ impl Relays {
                 id,
                 source,
                 claim_ids: ids.clone(),
-                opened_at: state.now(),
-                retry_time: None,
+                has_ended: false,
                 has_delivered: false,
-                is_prompt: false,
                 is_credible: false,
             });
             id
@@ -348,12 +331,10 @@ impl Relays {
         needs_entry
     }
 
-    /// Returns whether a sync without a quorum stops waiting for the relays of the claim `id`. A ticket is a reason to wait. An entry
-    /// that has admitted the sync has left room for its claims, unless it is starved.
+    /// Returns whether a sync without a quorum stops waiting for the relays of the claim `id`. A ticket is a reason to wait.
     fn has_exhausted_relays(&self, state: &SyncState, id: RequestId) -> bool {
         let relays = self.list_relays(id);
-        let mut admitted_relays =
-            relays.clone().filter(|relay| state.table.get_machine(relay.source).is_busy);
+        let admitted_relays = relays.clone().filter(|relay| state.table.get_machine(relay.source).is_busy);
         if !state.may_be_loaded() {
             return self.lacks_entries || relays.count() >= REQUEST_LIMIT;
         }
@@ -361,7 +342,7 @@ impl Relays {
         let count =
             if state.table.has_fallback_answer() { relays.count() } else { admitted_relays.clone().count() };
         let is_over_limit = count >= REQUEST_LIMIT + 2 * usize::from(suspects_overload(state));
-        !state.has_ticket() && admitted_relays.any(|relay| is_over_limit || relay.is_prompt)
+        !state.has_ticket() && (self.lacks_entries || (is_over_limit && admitted_relays.count() > 0))
     }
 
     /// Lets the claims that have found no source go directly, because no further machine becomes an entry.
@@ -383,8 +364,7 @@ impl Relays {
             let limit = if needs_room && !is_trusted { 1 } else { SOURCE_REQUEST_LIMIT };
             (if needs_room { state.has_room(*source) } else { state.is_source(*source) })
                 && list_relays(*source).filter(|relay| !relay.has_delivered).count() < limit
-                && list_relays(*source)
-                    .all(|relay| relay.retry_time.is_none() || (is_trusted && !relay.is_credible))
+                && list_relays(*source).all(|relay| !relay.has_ended || (is_trusted && !relay.is_credible))
         }));
         sources.shuffle(&mut state.generator);
         sources.into_iter().min_by_key(|source| {

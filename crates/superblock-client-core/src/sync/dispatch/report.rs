@@ -177,7 +177,7 @@ impl SyncState {
             .flat_map(|peer| self.list_machines(PeerIndex(*peer)))
             .map(|endpoint| self.get_machine(endpoint));
         let has_held_requests = machines.all(|machine| machine.longest_delay < minimum_delay)
-            || self.is_loaded
+            || self.is_loaded()
             || self.table.is_over_budget()
             || self.table.has_local_failure()
             || self.verifier.timeouts().has_unconfirmed_link();

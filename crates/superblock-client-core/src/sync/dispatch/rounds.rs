@@ -8,6 +8,7 @@ use superblock_verifier::{
 use superblock_wire::{Request, message::SEGMENT_HEADER_LIMIT};
 
 use super::{
+    holds::compute_retry_delay,
     prefetch::find_prefetching_tip,
     state::{Purpose, SyncState},
     updates::{build_update_part, get_header_limit},
@@ -81,7 +82,7 @@ pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan
             );
         }
         // Busy machines can use up the tokens, so one that has said that it is idle is asked without.
-        let has_busy_machine = state.table.machines().values().any(|machine| machine.is_busy);
+        let has_busy_machine = state.list_busy_machines().next().is_some();
         for id in other_ids.iter().filter(|_| has_busy_machine) {
             let entry = &state.table.entries()[id];
             let machine = state.table.get_machine(entry.endpoint);
@@ -103,11 +104,13 @@ pub(super) fn send_rounds(state: &mut SyncState, scheduler: &mut Scheduler, plan
             && state.is_queued()
             && !state.is_disputed(tip)
             && !timed_ids.iter().chain(&other_ids).any(|id| state.is_in_flight(*id));
-    }
-    if state.reaches_only_websockets() {
-        let failures = state.machines.values().flat_map(|machine| &machine.unserved_tips);
-        let retry_times = failures.map(|(_, time)| *time + BLOCK_RELAY_DURATION);
-        retry_times.filter(|time| *time > state.now()).for_each(|time| scheduler.wake_at(time));
+        let is_held = has_questions && state.is_awaited_block(tip);
+        if is_held {
+            state.record_hold(scheduler);
+        }
+        for entry in state.machines.keys().filter(|_| is_held || state.reaches_only_websockets()) {
+            scheduler.is_due(state.verifier.timeouts(), find_retry_time(state, *entry, tip));
+        }
     }
     needs_entry
 }
@@ -120,7 +123,7 @@ fn is_firewalled(state: &SyncState, endpoint: Endpoint) -> bool {
 /// Returns whether the rounds about `tip` to `endpoint` are not repeated. On a loaded network, the tokens are kept from the
 /// machines that are idle and yet have missed a round.
 fn is_suspended_source(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> bool {
-    state.is_loaded
+    state.is_loaded()
         && state.entries.is_rejected(endpoint)
         && !state.table.get_machine(endpoint).is_busy
         && !state.is_disputed(tip)
@@ -130,9 +133,20 @@ fn is_claimant(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> bool {
     state.evidence().list_claims(tip).any(|claim| claim.peer.0 == endpoint.peer)
 }
 
+/// Returns the time from which `entry` is asked again about `tip`, if it has lacked that.
+fn find_retry_time(state: &SyncState, entry: Endpoint, tip: TipIndex) -> Duration {
+    let failures = state.get_machine(entry).unserved_tips.iter().filter(|(other, _)| *other == tip);
+    let Some((_, time)) = failures.clone().next_back() else { return Duration::ZERO };
+    *time
+        + if state.is_awaited_block(tip) {
+            compute_retry_delay(failures.count() as u32)
+        } else {
+            BLOCK_RELAY_DURATION
+        }
+}
+
 /// Returns whether `entry`, which has not claimed `tip`, is worth a round about it.
 fn may_serve_tip(state: &SyncState, entry: Endpoint, tip: TipIndex) -> bool {
-    let mut failure_times = state.get_machine(entry).unserved_tips.iter().filter(|(other, _)| *other == tip);
     let has_round = state
         .list_requests()
         .any(|(_, other, purpose)| other.endpoint == entry && is_round_for(purpose, tip));
@@ -140,9 +154,11 @@ fn may_serve_tip(state: &SyncState, entry: Endpoint, tip: TipIndex) -> bool {
         && !has_round
         && !is_claimant(state, entry, tip)
         && !state.is_refuted(entry)
-        && failure_times.all(|(_, time)| *time + BLOCK_RELAY_DURATION <= state.now())
+        && find_retry_time(state, entry, tip) <= state.now()
         && (!state.is_disputed(tip)
             || state.reaches_only_websockets()
+            || state.is_awaited_block(tip)
+            || (state.table.get_machine(entry).is_busy && state.has_stated_tip(entry, tip))
             || list_served_tips(state, entry).any(|other| other == tip))
 }
 
@@ -165,9 +181,10 @@ pub(super) fn cancel_failed_entry_rounds(state: &mut SyncState) {
     for (id, endpoint, tip) in failed.collect::<Vec<_>>() {
         state.cancel_requests(|_, other, _| other == id);
         state.first_download.take_if(|first_id| *first_id == id);
+        let is_awaited = state.is_awaited_block(tip);
         let (now, unserved_tips) =
             (state.now(), &mut state.machines.entry(endpoint).or_default().unserved_tips);
-        if unserved_tips.iter().any(|(other, _)| *other == tip) {
+        if !is_awaited && unserved_tips.iter().any(|(other, _)| *other == tip) {
             state.entries.reject_entry(endpoint);
         }
         unserved_tips.push((tip, now));
@@ -347,9 +364,12 @@ fn select_machines(state: &SyncState, plan: &Plan, tip: TipIndex, is_download: b
     };
     if state.has_ticket()
         && !state.is_disputed(tip)
-        && (state.is_queued() || (state.is_loaded && has_ready_entry()))
+        && (state.is_queued() || (state.is_loaded() && has_ready_entry()))
     {
         machines.retain(|(_, endpoint)| state.has_room(*endpoint));
+    }
+    if state.is_awaited_block(tip) {
+        machines.retain(|(_, endpoint)| state.list_entries().any(|entry| entry == *endpoint));
     }
     machines.sort_by_key(|(claim, endpoint)| {
         let (machine, evidence) = (state.get_machine(*endpoint), state.evidence());

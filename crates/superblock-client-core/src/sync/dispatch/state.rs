@@ -15,9 +15,10 @@ use superblock_wire::{
     datagram::SignedClaim,
     decode,
     message::{ShortHash, shorten_hash},
-    relay::RelayRequest,
+    relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
 };
 
+use super::{holds::HoldTimes, load::Load};
 use crate::{
     entries::{Admission, EntrySearch},
     requests::{
@@ -129,8 +130,11 @@ pub(in crate::sync) struct SyncState {
     pub(super) prefetch: Option<Prefetch>,
     /// [`CandidateList::version`].
     pub(super) list_version: Option<u64>,
-    /// The result of [`Self::has_load_report`] at the start of this step.
-    pub(super) is_loaded: bool,
+    /// The result of [`Self::compute_load`] at the start of this step.
+    pub(super) load: Load,
+    pub(super) hold_times: HoldTimes,
+    /// The machines that are no entries only because their peers are marked.
+    pub(super) marked_entries: Vec<Endpoint>,
     /// For delays and for the choice among machines.
     pub(super) generator: StdRng,
     start_unix_time: u64,
@@ -182,7 +186,9 @@ impl SyncState {
             websockets,
             prefetch: None,
             list_version: list.version,
-            is_loaded: false,
+            load: Load::Idle,
+            hold_times: HoldTimes::default(),
+            marked_entries: Vec::new(),
             generator,
             start_unix_time: unix_time,
             purposes: BTreeMap::new(),
@@ -218,7 +224,22 @@ impl SyncState {
     pub(super) fn seek_entry(&mut self, scheduler: &mut Scheduler) -> Admission {
         self.reject_stale_entries();
         let requester = &mut (&mut self.table, &mut self.verifier);
-        self.websockets.seek_entry(&mut self.entries, requester, scheduler, self.options.deadline)
+        match self.websockets.seek_entry(&mut self.entries, requester, scheduler, self.options.deadline) {
+            // An entry is trusted for nothing, so a marked peer is better than none.
+            Admission::Exhausted if !self.marked_entries.is_empty() => {
+                self.marked_entries.drain(..).for_each(|endpoint| self.entries.restore_entry(endpoint));
+                scheduler.wake_at(Duration::ZERO);
+                Admission::Pending
+            }
+            admission => admission,
+        }
+    }
+
+    /// Sends one hello by datagram, which a machine answers only if it can become a further entry soon.
+    pub(super) fn ask_further_machine(&mut self, scheduler: &mut Scheduler) {
+        if self.table.has_datagram_answer() {
+            self.entries.ask_further_machine(&mut (&mut self.table, &mut self.verifier), scheduler);
+        }
     }
 
     pub(super) fn send_websocket_hello(&mut self, scheduler: &mut Scheduler) {
@@ -427,7 +448,11 @@ impl SyncState {
     }
 
     pub(super) fn open_relay_request(&mut self, source: Endpoint, peers: &BTreeSet<PeerIndex>) -> RequestId {
-        let id = self.verifier.open_relay_request(source, peers);
+        let down_peers = self
+            .list_relayed_down_peers()
+            .into_iter()
+            .take(MAXIMUM_RELAYED_PEERS.saturating_sub(peers.len()));
+        let id = self.verifier.open_relay_request(source, &peers.iter().copied().chain(down_peers).collect());
         let requests = self.verifier.list_questions(id).filter_map(|request| match request {
             Request::Relay(request) => Some(Part::Relay(request.clone())),
             _ => None,

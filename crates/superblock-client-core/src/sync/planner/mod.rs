@@ -95,7 +95,8 @@ impl<'a> Planner<'a> {
                         .get_machine(Endpoint { peer: claim.peer.0, replica: claim.replica.unwrap_or(0) })
                         .is_slow
             });
-        let ranking = evidence.rank_tips();
+        // In a tie, the entry's tip needs no request to a peer.
+        let ranking = evidence.rank_tips_by(|tip| state.is_entry_tip(tip));
         Self {
             state,
             services: ranking.iter().map(|tip| (*tip, state.get_service(*tip))).collect(),

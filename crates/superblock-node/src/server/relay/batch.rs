@@ -19,8 +19,8 @@ type SignerIndexes = [Option<u16>; MAXIMUM_RELAYED_PEERS];
 
 /// What the marks of a batch's pending claims are built from.
 struct Liveness {
-    /// By signer, whether it has replied recently.
-    is_alive: Vec<bool>,
+    /// By signer, whether an omitted claim is pending, and whether an unready one is.
+    is_pending: Vec<(bool, bool)>,
     local_claim: (Claim, ClaimDetails),
 }
 
@@ -52,11 +52,14 @@ impl Answer {
     fn build_claims(&self) -> RelayedClaims {
         let claims = self.list_claims().filter_map(|(position, signed)| Some((position, signed.as_claim()?)));
         let mut reply = self.tree.build_reply(self.leaf_index, claims);
+        let is_pending = |signer: usize| {
+            let (is_alive, may_be_restarting) = self.liveness.is_pending[signer];
+            self.claims[signer]
+                .as_ref()
+                .map_or(is_alive, |own| may_be_restarting && !own.get_unverified_claim().0.is_ready)
+        };
         for (position, signer) in self.signers.iter().enumerate() {
-            if signer
-                .map(usize::from)
-                .is_some_and(|signer| self.claims[signer].is_none() && self.liveness.is_alive[signer])
-            {
+            if signer.map(usize::from).is_some_and(is_pending) {
                 reply.mark_pending(position, self.liveness.local_claim);
             }
         }
@@ -148,11 +151,13 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
         Arc::make_mut(&mut claims)[peers.len() + 1] = Some(Arc::new(Statement::Attestation(signed)));
     }
     drop(local_source);
-    let is_alive = |signer: usize| is_named[signer] && peers.get(signer).is_some_and(|peer| peer.is_alive());
-    let liveness = Arc::new(Liveness {
-        is_alive: (0..is_named.len()).map(is_alive).collect(),
-        local_claim: (local_claim, details),
+    let is_busy = server.admission.get_status().is_busy;
+    let is_pending = (0..is_named.len()).map(|signer| {
+        let peer = peers.get(signer).filter(|_| is_named[signer]);
+        peer.map_or((false, false), |peer| (peer.is_alive(), is_busy && !peer.stays_unready()))
     });
+    let liveness =
+        Arc::new(Liveness { is_pending: is_pending.collect(), local_claim: (local_claim, details) });
     loop {
         for request in
             requests.extract_if(.., |request| !request.list_signers().any(|signer| is_awaited[signer]))

@@ -191,6 +191,10 @@ impl Machine {
         answer_time.max(late_time).is_some_and(|time| time.elapsed() < PENDING_DURATION)
     }
 
+    pub(super) fn has_late_reply(&self) -> bool {
+        self.late_reply_times.lock().is_some_and(|(_, time)| time.elapsed() < LATE_REPLY_DURATION)
+    }
+
     /// The least rank is best: a machine that answers, then a ready one, then the nearest.
     pub(super) fn get_rank(&self) -> impl Ord + use<> {
         let MachineState { timeout_count, request_time, is_unready, round_trip, .. } = *self.state.lock();

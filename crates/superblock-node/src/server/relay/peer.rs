@@ -13,6 +13,7 @@ use superblock_net::dial;
 use superblock_wire::{
     PeerAddress, PublicKey, SigningKey,
     datagram::{LoadReport, Nonce, PeerAuthenticator, Subject},
+    relay::PENDING_DURATION,
 };
 use tokio::{
     sync::{Notify, watch},
@@ -31,6 +32,8 @@ use crate::{peer_list::Role, server::Server, sleep_aligned};
 
 /// The least time before the first retransmission. It doubles with each one.
 const MINIMUM_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A peer whose replies have missed the relay timeout gets this multiple of it.
+const LATE_TIMEOUT_FACTOR: f64 = 2.5;
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(60);
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -64,6 +67,8 @@ struct ResolvedMachines {
 struct Outcomes {
     answered: Option<Instant>,
     timed_out: Option<Instant>,
+    /// That of the first of the unready answers since the last ready one, or since a long silence.
+    first_unready: Option<Instant>,
     /// With the local tip of that time.
     last_statement: Option<(Statement, BlockReference)>,
     /// The time and the work of the oldest claim that the node had not reached at the last statement.
@@ -81,6 +86,11 @@ impl Outcomes {
             self.oldest_heavier_claim.filter(|(_, work)| self.is_responsive() && *work > local_tip.work);
         self.oldest_heavier_claim =
             (work > local_tip.work).then(|| older_claim.unwrap_or((Instant::now(), work)));
+        let earlier_time = self
+            .first_unready
+            .filter(|_| self.answered.is_some_and(|time| start_time < time + PENDING_DURATION));
+        self.first_unready =
+            (!statement.get_unverified_claim().0.is_ready).then(|| earlier_time.unwrap_or(start_time));
         self.answered = Some(start_time).max(self.answered);
         self.last_statement = Some((statement, local_tip));
     }
@@ -152,9 +162,23 @@ impl Peer {
         self.signing_key.is_some() && self.outcomes.lock().is_responsive()
     }
 
-    /// Returns whether an omitted claim of this peer is [pending](superblock_wire::relay::PENDING_DURATION).
+    /// Returns whether an omitted claim of this peer is [pending](PENDING_DURATION).
     pub(super) fn is_alive(&self) -> bool {
         self.list_machines().any(|machine| machine.is_alive())
+    }
+
+    /// Returns whether it has been unready for longer than a restart takes.
+    pub(super) fn stays_unready(&self) -> bool {
+        self.outcomes.lock().first_unready.is_some_and(|time| time.elapsed() >= PENDING_DURATION)
+    }
+
+    /// Returns how long a batch waits for it. The replies of a flooded machine wait in its link's queue, and each relayed one spares
+    /// it the requests of many wallets.
+    fn get_timeout(&self, server: &Server) -> Duration {
+        let is_late = self.list_machines().any(|machine| machine.has_late_reply());
+        server
+            .get_relay_timeout()
+            .max(server.limits.relay_timeout.mul_f64(LATE_TIMEOUT_FACTOR) * u32::from(is_late))
     }
 
     fn update_outcomes(&self, update: impl FnOnce(&mut Outcomes)) {
@@ -227,7 +251,7 @@ impl Peer {
     ) -> Option<(Arc<Machine>, Statement)> {
         self.start_resolvers(&server.relay);
         let (start_time, mut minimum_delay) = (Instant::now(), MINIMUM_RETRY_DELAY);
-        let (deadline, mut requests) = (start_time + server.get_relay_timeout(), FuturesUnordered::new());
+        let (deadline, mut requests) = (start_time + self.get_timeout(server), FuturesUnordered::new());
         while self.signing_key.is_some() && Instant::now() < deadline {
             let machine = first_machine
                 .take()

@@ -79,3 +79,21 @@ async fn only_a_claim_of_an_adjacent_block_is_requested_again_and_not_for_ever()
     machine.set_reaction(Reaction::ClaimAncestor(1));
     assert_eq!(fetch_presence(&relay, &[&machine.address]).await, [true]);
 }
+
+#[tokio::test]
+async fn an_omitted_claim_is_pending_only_after_a_recent_reply_however_late() {
+    let relay_timeout = Duration::from_millis(200);
+    let relay = Fixture::start(ServerLimits { relay_timeout, ..create_limits() });
+    let (dead, late) = (MockMachine::start(&relay, 1).await, MockMachine::start(&relay, 2).await);
+    dead.set_reaction(Reaction::Ignore);
+    late.set_reaction(Reaction::AnswerAfter(4 * relay_timeout));
+    let peers = [&dead.address, &late.address];
+    set_peers(&relay, &peers).await;
+    let fetch_marks = async || {
+        let reply: RelayedClaims = decode(&fetch_body(&relay, &create_request(&peers)).await).unwrap();
+        [0, 1].map(|position| reply.is_pending(position))
+    };
+    wait_until(async || fetch_marks().await == [false, true]).await;
+    late.set_reaction(Reaction::Ignore);
+    wait_until(async || fetch_marks().await == [false, false]).await;
+}
