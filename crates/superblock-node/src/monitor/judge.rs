@@ -20,7 +20,7 @@ use superblock_wire::{
 
 use super::{
     chain::{LAG_TOLERANCE, NamedBlock, PROPAGATION_DELAY, Position, RecentChain, name_tip},
-    marks::{Cause, Mark, MarkHistory, Severity, Status},
+    marks::{Cause, Impact, Mark, MarkHistory, Severity, Status},
 };
 
 /// The failed time that marks a key, and the period over which it adds up.
@@ -143,8 +143,8 @@ struct PeerState {
     offence_time: Duration,
     /// The last offence with the cause that the *down* mark states, and that cause.
     stated_cause: Option<(Duration, Cause)>,
-    /// Whether the *down* mark is for an offence that the peer can hide from the probes, which then show no recovery.
-    has_concealed_offence: bool,
+    /// The worst impact among the offences of the *down* mark that the peer can hide from the probes, which then show no recovery.
+    concealed_impact: Option<Impact>,
     /// The last direct claim that was [`Position::Current`].
     current_time: Duration,
     /// The disjoint intervals of failed time since the last offence.
@@ -173,7 +173,9 @@ impl PeerState {
         let (time, cause) = self.stated_cause.filter(is_kept).unwrap_or((now, cause));
         self.stated_cause = Some((time, cause));
         self.history.mark_down(cause, severity, now);
-        self.has_concealed_offence |= severity == Severity::Concealed;
+        if severity == Severity::Concealed {
+            self.record_concealment(cause);
+        }
         self.failures.clear();
         (self.failure_time, self.offence_time) = (now, now);
     }
@@ -201,6 +203,20 @@ impl PeerState {
     fn is_failing(&self, now: Duration) -> bool {
         now < self.failure_time + FAILING_DURATION
             || self.heavier_claims.iter().any(|claim| now >= claim.receipt_time + DIAL_DELAY)
+    }
+
+    fn record_concealment(&mut self, cause: Cause) {
+        self.concealed_impact = self.concealed_impact.into_iter().chain([cause.get_impact()]).min();
+    }
+
+    /// Returns `None` without a mark.
+    fn get_impact(&self) -> Option<Impact> {
+        self.concealed_impact.into_iter().chain([self.history.get_mark()?.cause.get_impact()]).min()
+    }
+
+    /// Returns whether the key is marked for something less harmful than `cause`.
+    fn has_milder_mark(&self, cause: Cause) -> bool {
+        self.get_impact() > Some(cause.get_impact())
     }
 
     fn is_heard(&self, now: Duration) -> bool {
@@ -281,7 +297,7 @@ impl PeerState {
         };
         if self.overdue_claims.extract_if(.., is_served).count() > 0 && self.overdue_claims.is_empty() {
             self.history.restore_down_series(&self.earlier_history, now);
-            self.has_concealed_offence = false;
+            self.concealed_impact = None;
         }
         self.ahead_since = self.ahead_since.filter(|_| !has_jumped);
         if self.heavier_claims.iter().any(|claim| chain.contains_block(&claim.tip)) {
@@ -576,16 +592,22 @@ impl Judge {
         now: Duration,
     ) -> bool {
         let (claim, details) = signed.get_unverified_claim();
-        // A failure can last until the next probe, and a claim from that time would mark its key a second time.
+        let position = self.chain.locate_claim(&claim, &details, earliest_time);
+        let cause =
+            self.find_cause(&claim, signed.known_tips(), position).filter(|_| position != Position::Ahead);
+        // A failure can last until the next probe, and a claim from that time would mark its key a second time. It may
+        // raise the rank of a present mark, or a harmless failure would shield a blocking claim.
         let is_new = |peer: &&PeerState| {
-            peer.listing_time.is_some() && earliest_time > peer.offence_time + FAILING_DURATION
+            peer.listing_time.is_some()
+                && (earliest_time > peer.offence_time + FAILING_DURATION
+                    || peer.has_milder_mark(cause.unwrap_or(Cause::UnservedClaim)))
         };
         let Some(peer) =
             self.peers.get(key).filter(is_new).filter(|_| self.has_judged_since(earliest_time, now))
         else {
             return false;
         };
-        match self.chain.locate_claim(&claim, &details, earliest_time) {
+        match position {
             Position::Ahead => peer.accepts_heavier_claim(claim.tip.header.work),
             // A wallet accepts a near claim that it has received directly, and the probes see the relayed ones.
             position => !claim.is_ready || position == Position::Distant,
@@ -606,12 +628,18 @@ impl Judge {
         let cause = self.find_cause(&claim, signed.known_tips(), position);
         let Some(peer) = self.peers.get_mut(key).filter(|_| is_accepted) else { return };
         match cause.filter(|_| position != Position::Ahead) {
-            // An honest restart can be too short for the probes to see, so an unready claim shows no concealment.
-            Some(cause) if !claim.is_ready => {
-                peer.has_concealed_offence |= peer.anomaly_time < earliest_time;
-                peer.record_offence(cause, self.severity, now);
+            Some(cause) => {
+                if peer.anomaly_time < earliest_time || peer.has_milder_mark(cause) {
+                    peer.record_concealment(cause);
+                }
+                // An honest restart can be too short for the probes to see, so an unready claim starts no long mark.
+                let severity = if claim.is_ready {
+                    peer.rate_complaint(earliest_time, self.severity)
+                } else {
+                    self.severity
+                };
+                peer.record_offence(cause, severity, now);
             }
-            Some(cause) => peer.record_offence(cause, peer.rate_complaint(earliest_time, self.severity), now),
             None => peer.add_heavier_claim(&claim, earliest_time, true, now),
         }
     }
@@ -705,7 +733,7 @@ impl Judge {
             if peer.history.remove_expired(now) {
                 peer.failures.clear();
                 peer.overdue_claims.clear();
-                peer.has_concealed_offence = false;
+                peer.concealed_impact = None;
             }
             let status = peer.history.get_status();
             if peer.reported_status.replace(status).unwrap_or(Status::Healthy) != status {
@@ -727,13 +755,14 @@ impl Judge {
         let mut peers =
             Vec::from_iter(self.list_peers().filter(|(_, peer)| peer.history.get_mark().is_some()));
         let is_urgent = |peer: &PeerState| {
-            peer.history.get_status() == Status::Faulty || peer.has_concealed_offence || peer.is_failing(now)
+            peer.history.get_status() == Status::Faulty
+                || peer.concealed_impact.is_some()
+                || peer.is_failing(now)
         };
         // All monitors order the urgent keys alike.
         peers.sort_by_key(|(_, peer)| {
-            let impact = peer.history.get_mark().map(|mark| mark.cause.get_impact());
             let recovery_time = (!is_urgent(peer)).then_some(Reverse(peer.failure_time));
-            (peer.history.get_status(), recovery_time.is_some(), impact, recovery_time)
+            (peer.history.get_status(), recovery_time.is_some(), peer.get_impact(), recovery_time)
         });
         let urgent_count = peers.iter().filter(|(_, peer)| is_urgent(peer)).count();
         let mut marks = Marks::default();

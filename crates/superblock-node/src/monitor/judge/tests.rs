@@ -828,3 +828,17 @@ fn blocks_that_are_shown_only_to_wallets_mark_their_miner_although_each_is_overt
         assert_eq!(simulation.get_remaining_seconds() / 60, expected_minutes, "is_served {is_served}");
     }
 }
+
+#[test]
+fn peer_that_is_drained_for_probes_and_blocks_wallets_is_named_before_dead_ones() {
+    for answer in
+        [claim_tip(&FORKS[1]), claim_tip(&FORKS[0]), claim_unready(&PROVERS[FIRST_HEIGHT], Vec::new())]
+    {
+        let mut simulation = Simulation::start(0);
+        let strategy = |request: Request| claim_drained(request).filter(|_| request.index == 0);
+        simulation.run(10, 10, &strategy);
+        simulation.complain(answer, 20 * STEP);
+        simulation.run(30, 10, &strategy);
+        assert_eq!(simulation.judge.select_marks(simulation.now).down[0], shorten_key(&get_key(0)));
+    }
+}
