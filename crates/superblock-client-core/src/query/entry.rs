@@ -6,9 +6,13 @@ use std::time::Duration;
 use super::{exchanges::Exchanges, protocol::RoundRequests};
 use crate::{
     entries::{Admission, EntrySearch},
-    sync::{CandidateList, Endpoint, Transport},
+    sync::{CandidateList, Endpoint, Transport, WebSocketUse},
     websocket_search::WebSocketSearch,
 };
+
+/// The time that the peers get for their hellos if a WebSocket is preferred. A near entry would otherwise replace them for good,
+/// and it can drop a transaction.
+const PEER_HELLO_DURATION: Duration = Duration::from_millis(500);
 
 /// What the call may do. Times are the driver's.
 pub(super) enum EntryState {
@@ -67,7 +71,14 @@ impl EntryStep {
         let RoundRequests { table, protocol } = &exchanges.requests;
         let due_time = self.search.find_ticket(table, &protocol.timeouts).map(|(due_time, _)| due_time);
         let has_presented_ticket = std::mem::take(&mut self.has_presented_ticket);
+        let awaits_peers =
+            exchanges.setup.websocket_use == WebSocketUse::Preferred && !table.has_direct_answer();
         match admission {
+            Admission::Admitted(_)
+                if awaits_peers && !exchanges.scheduler.is_due(&protocol.timeouts, PEER_HELLO_DURATION) =>
+            {
+                EntryState::Pending(None)
+            }
             Admission::Admitted(entry)
                 if table.get_machine(entry).queued_at.is_some() && !has_presented_ticket =>
             {

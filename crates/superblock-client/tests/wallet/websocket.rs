@@ -166,3 +166,14 @@ async fn send_reaches_the_peers_although_the_entry_has_answered_first() {
     let report = report.unwrap();
     assert!(report.accepted_peer_count > PEER_COUNT / 2, "{report:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn send_returns_to_the_peers_although_the_remembered_entry_is_nearer() {
+    let firewall = Firewall::new(0);
+    *firewall.network.peers[PEER_COUNT].round_trip.lock().unwrap() = Duration::from_millis(20);
+    let client = firewall.open_client();
+    assert_eq!(client.send(b"a", TIMEOUT).await.unwrap().accepted_peer_count, 1);
+    firewall.is_closed.store(false, Relaxed);
+    let report = client.send(b"b", TIMEOUT).await.unwrap();
+    assert!(report.accepted_peer_count > PEER_COUNT / 2, "{report:?}");
+}
