@@ -29,6 +29,8 @@ without monitors the fork won. Case: `flooded_link_gives_lighter_fork`. In anoth
 the link has shown in the call, like that of its own bytes. That version also accepted an answer within twice the lowest round trip of the idle link. A hostile peer delayed its first answer by 220 ms, then
 started the flood, and the fork won in 6 of 6 syncs. Peers choose every round trip that the wallet measures, so that exception is gone.
 
+The simulator then found a third fault: the answers to control requests counted as a flood themselves, which gave needless refusals on slow links (7 of 2,560 syncs, against a limit of 5).
+
 **Tests.** Those of `tests/rule/floods.rs` in the verifier, and `bytes_of_the_loopback_interface_and_of_the_call_are_not_foreign`.
 
 **Cost.** Without monitors, a dead peer or replica causes a refusal on a Linux device that receives other traffic throughout the sync, at half of the sync's own rate or 200 kbit/s, and is over 200 ms from every peer. So does a flooding peer on such a link, on any system. After an abandoned connect or an outage, a peer that drops

@@ -193,7 +193,7 @@ impl RequestTable {
             .and_then(|reply| self.accept_reply(protocol, reply, has_overload_mark(datagram)))
             .is_none()
         {
-            protocol.timeouts_mut().clock_mut().mark_read_unrequested();
+            protocol.timeouts_mut().clock_mut().mark_read_foreign();
         } else {
             self.load_reports.extend(read_load_reports(datagram));
         }

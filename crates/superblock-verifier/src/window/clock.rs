@@ -28,7 +28,7 @@ pub struct LinkClock {
     busy_duration: Duration,
     /// The part of `busy_duration` for unrequested bytes that [`Self::refund_time`] may count as idle.
     refundable_duration: Duration,
-    /// The time for which unrequested and foreign bytes may have occupied the link.
+    /// The time for which foreign bytes may have occupied the link.
     flood_duration: Duration,
     last_read_time: Duration,
     last_read_duration: Duration,
@@ -115,11 +115,15 @@ impl LinkClock {
         self.last_read_time = self.run_time;
     }
 
-    /// Records that the bytes of the last read answered no request.
+    /// Records that the bytes of the last read answered no request but a control request.
     pub fn mark_read_unrequested(&mut self) {
-        let duration = std::mem::take(&mut self.last_read_duration);
-        self.refundable_duration += duration;
-        self.flood_duration += duration;
+        self.refundable_duration += std::mem::take(&mut self.last_read_duration);
+    }
+
+    /// Records that the bytes of the last read answered no request at all, so they may be part of a flood.
+    pub fn mark_read_foreign(&mut self) {
+        self.flood_duration += self.last_read_duration;
+        self.mark_read_unrequested();
     }
 
     /// Records that the device has received `byte_count` bytes that reached no socket of the call. They do not stop the clock,

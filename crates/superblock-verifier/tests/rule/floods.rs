@@ -95,21 +95,26 @@ fn a_flood_blocks_no_sync_with_a_floor_or_a_quorum() {
 }
 
 #[test]
-fn unrequested_datagrams_are_a_flood_too() {
-    let (mut driver, _) = start_window(Protection::None);
-    for _ in 0..40 {
-        let timeouts = driver.verifier.timeouts_mut();
-        let stamp = timeouts.stamp_transmission();
-        advance_silently(timeouts, 400);
-        timeouts.clock_mut().record_read(300 * FULL_BYTE_RATE);
-        timeouts.clock_mut().mark_read_unrequested();
-        if timeouts.clock().elapsed() > to_duration(500) {
+fn foreign_datagrams_are_a_flood_and_the_answers_to_control_requests_are_none() {
+    for (is_foreign, expected) in [(true, Window::Open), (false, Window::Closed)] {
+        let (mut driver, _) = start_window(Protection::None);
+        for _ in 0..40 {
+            let timeouts = driver.verifier.timeouts_mut();
+            let stamp = timeouts.stamp_transmission();
+            advance_silently(timeouts, 400);
+            let clock = timeouts.clock_mut();
+            clock.record_read(300 * FULL_BYTE_RATE);
+            if is_foreign {
+                clock.mark_read_foreign()
+            } else {
+                clock.mark_read_unrequested()
+            }
             timeouts.record_control(to_endpoint(0), Carrier::Datagram, stamp);
+            advance_silently(timeouts, 400);
+            driver.verifier.expire_requests();
         }
-        advance_silently(timeouts, 400);
-        driver.verifier.expire_requests();
+        assert_eq!(driver.evidence().peers()[1].windows, [expected]);
     }
-    assert_eq!(driver.evidence().peers()[1].windows, [Window::Open]);
 }
 
 #[test]
