@@ -43,4 +43,19 @@ A lighter tip with 95% of the winner's work would need 900 samples. The winner t
 
 ## Costs
 
-With no marks and an entry on the winner's chain, a sync sends nothing more. A marked staller or a dead peer costs each sync about 0.4 s.
+| sync | 0.5.0 | now |
+|---|---|---|
+| No marks: 8 syncs of `simulate replay --blocks 20000 --experiment denial 12` | 254 to 963 ms | the same times, bytes and datagrams |
+| One marked staller and two dead peers, median of `monitors-compromised.toml` | 310 ms | 686 ms, before the link check |
+| Two dead peers, median of `monitors-dead-peers.toml` | not run | 663 ms, against 332 ms while all were healthy |
+| 7 marked peers of 24, simulated p99 | at most 2 s | 1.0 to 1.9 s in 26 attacks; 2.6 to 2.95 s in three that flood or delay at random (T75) |
+
+The scenarios ran on a machine with a load average of 36 to 117, where 0.5.0 missed their p99 targets too. So their p99 is unmeasured.
+A wait of 0.4 s after two lost hellos probably exceeds the 999 ms of the first two.
+
+T75 stays open. The slowest of those syncs find an entry only after 0.8 to 1.15 s. A shared deadline that fits the remainder would also end the examination of an honest side, which takes about seven round trips.
+
+## Known gaps
+
+- Under load no link check runs, and each *down* peer gets one datagram.
+- If a hostile drawn peer claims the same lighter tip as an honest undrawn machine, its false ancestors can move the start of the winner's audit. This is from reading, and was not reproduced.
