@@ -202,8 +202,9 @@ impl Evidence {
         if self.find_drawn_peer(Endpoint { peer: peer.0, replica: 0 }).is_none() {
             return;
         }
-        let machines = self.advisory_machines.extract_if(.., |endpoint, _| endpoint.peer == peer.0);
-        for (Endpoint { replica, .. }, machine) in Vec::from_iter(machines) {
+        let endpoints = self.advisory_machines.keys().copied().filter(|endpoint| endpoint.peer == peer.0);
+        for endpoint @ Endpoint { replica, .. } in Vec::from_iter(endpoints) {
+            let machine = self.advisory_machines.remove(&endpoint).expect("the endpoint is a key");
             let Some(AdvisoryClaim { record, claim, details }) = machine.claim else { continue };
             self.add_claim(peer, Origin::AnyMachine, record.request, &claim, details.as_ref())
                 .expect("the header has been validated");

@@ -1,10 +1,8 @@
 //! All that a call has learned since its last restart, with the claims from before that. Only the [`Verifier`](crate::Verifier) adds to it.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cmp::Reverse, collections::BTreeSet};
 
+use litemap::LiteMap;
 use superblock_chain::{Consensus, Hash, Header};
 use superblock_proof::{AncestryProof, HeaderPool, ProofError, Update};
 use superblock_wire::{
@@ -236,7 +234,7 @@ pub struct Evidence {
     pub(crate) monitors: Vec<Monitor>,
     pub(crate) has_applied_marks: bool,
     pub(crate) claims: Vec<ClaimRecord>,
-    pub(crate) advisory_machines: BTreeMap<Endpoint, AdvisoryMachine>,
+    pub(crate) advisory_machines: LiteMap<Endpoint, AdvisoryMachine>,
     pub(crate) tips: Vec<Tip>,
     pub(crate) is_over_budget: bool,
     /// The headers from all machines.
@@ -270,7 +268,7 @@ impl Evidence {
             monitors: Vec::new(),
             has_applied_marks: false,
             claims: Vec::new(),
-            advisory_machines: BTreeMap::new(),
+            advisory_machines: LiteMap::new(),
             tips: Vec::new(),
             is_over_budget: false,
             header_count: 0,

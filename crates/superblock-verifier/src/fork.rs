@@ -1,7 +1,6 @@
 //! How the chains of two tips are related.
 
-use std::collections::BTreeMap;
-
+use litemap::LiteMap;
 use superblock_chain::{BlockReference, Work};
 use superblock_wire::message::names_recent_block;
 
@@ -91,7 +90,7 @@ impl Evidence {
 
     /// Returns those of `rivals` that are not [settled](Self::is_settled). It reads each peer's claims once.
     pub fn list_unsettled_tips(&self, leader: TipIndex, rivals: &[TipIndex]) -> Vec<TipIndex> {
-        let mut near_work_by_peer = BTreeMap::new();
+        let mut near_work_by_peer = LiteMap::new_vec();
         let mut find_near_work = |peer| {
             *near_work_by_peer.entry(peer).or_insert_with(|| {
                 let is_near =

@@ -3,10 +3,11 @@
 mod advisory;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
+use litemap::LiteMap;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Consensus, Work};
 use superblock_proof::Update;
@@ -79,7 +80,7 @@ impl RequestState {
 pub struct Verifier {
     evidence: Evidence,
     timeouts: Timeouts,
-    requests: BTreeMap<RequestId, RequestState>,
+    requests: LiteMap<RequestId, RequestState>,
     /// The requests that have just timed out, each with the link time at which that takes effect.
     expired_requests: Vec<(Duration, RequestId)>,
     /// The nonces of the unanswered requests for attestations.
@@ -110,7 +111,7 @@ impl Verifier {
         Self {
             timeouts: Timeouts::with_controls(candidates.len(), policy.claim_timeout),
             evidence: Evidence::new(consensus, policy, candidates, stored),
-            requests: BTreeMap::new(),
+            requests: LiteMap::new(),
             expired_requests: Vec::new(),
             attestation_nonces: Vec::new(),
             query_nonces: Vec::new(),

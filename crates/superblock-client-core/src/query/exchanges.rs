@@ -2,12 +2,9 @@
 //!
 //! A round is one [`Need`] of the scheduler, which alone sends, repeats, holds and hedges its requests.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    time::Duration,
-};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
+use litemap::LiteMap;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_chain::{Hash, Transaction};
 use superblock_verifier::{Endpoint, LinkClock, RequestId};
@@ -109,13 +106,13 @@ pub struct Exchanges {
     pub(super) requests: RoundRequests,
     pub(super) scheduler: Scheduler,
     pub(super) setup: QuerySetup,
-    exchanges: BTreeMap<usize, Exchange>,
+    exchanges: LiteMap<usize, Exchange>,
     hello_ids: Vec<RequestId>,
     timeout: Duration,
     upload_duration: Duration,
     last_reply_time: Option<Duration>,
     /// The worst of each peer that has ended a round.
-    pub(super) services: BTreeMap<usize, Service>,
+    pub(super) services: LiteMap<usize, Service>,
     /// The peers whose connections have had a failure of the device or its proxy since their last message.
     pub(super) interrupted_peers: BTreeSet<usize>,
     /// The driver's time of the earliest ticket that was not worth its wait.
@@ -287,12 +284,12 @@ impl Exchanges {
             },
             scheduler: Scheduler::new(profile, generator.random()),
             setup,
-            exchanges: BTreeMap::new(),
+            exchanges: LiteMap::new(),
             hello_ids: Vec::new(),
             timeout: Duration::ZERO,
             upload_duration: Duration::ZERO,
             last_reply_time: None,
-            services: BTreeMap::new(),
+            services: LiteMap::new(),
             interrupted_peers: BTreeSet::new(),
             refused_due_time: None,
             generator,

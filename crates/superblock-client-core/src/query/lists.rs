@@ -4,11 +4,9 @@
 //! superseded one. Each version comes from one source at a time, the call's entry first: every phone needs a new list, and
 //! one download costs a node as many packets as the rest of the sync. No request here asks for a claim: the sources need not be drawn, and must not prevent a decision.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
+use litemap::LiteMap;
 use superblock_wire::{PublicKey, Request, Response, SignedPeerList};
 
 use super::{
@@ -83,7 +81,7 @@ pub struct ListUpdate<'a> {
     step: Step,
     sources: Vec<ListSource>,
     /// By peer, the version that it still owes.
-    awaited_versions: BTreeMap<usize, u64>,
+    awaited_versions: LiteMap<usize, u64>,
     peers_with_roles: BTreeSet<usize>,
     newest_list: Option<SignedList>,
 }
@@ -114,7 +112,7 @@ impl<'a> ListUpdate<'a> {
             end_time: Duration::ZERO,
             step: Step::List,
             sources: Vec::new(),
-            awaited_versions: BTreeMap::new(),
+            awaited_versions: LiteMap::new(),
             peers_with_roles: BTreeSet::new(),
             newest_list: None,
         };
@@ -197,7 +195,7 @@ impl<'a> ListUpdate<'a> {
             let expected = self.find_median_version().filter(|_| is_named_by_majority && !is_drawn);
             sources.splice(..0, own.or(expected.map(|version| (entry, version))));
         }
-        let mut counts = BTreeMap::new();
+        let mut counts = LiteMap::new_vec();
         sources.retain(|(endpoint, version)| {
             !self.has_failed(*endpoint)
                 && *counts.entry(*version).and_modify(|count| *count += 1).or_insert(1) <= SOURCES_PER_VERSION

@@ -4,10 +4,11 @@
 //! peer is awaited until its timeout, unless as many others accept as a sync needs to overrule a peer.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     time::Duration,
 };
 
+use litemap::LiteMap;
 use superblock_chain::{Hash, Transaction};
 use superblock_wire::{Response, SendRefusal};
 
@@ -46,7 +47,7 @@ pub struct Offer {
     /// The ids of the transactions.
     pub ids: Vec<Hash>,
     /// By peer, in the order of `ids`.
-    pub receipts: BTreeMap<usize, Vec<Result<(), SendRefusal>>>,
+    pub receipts: LiteMap<usize, Vec<Result<(), SendRefusal>>>,
     /// The peers that have been contacted.
     pub asked_peers: BTreeSet<usize>,
     /// Whether a connection has been given the transactions.
@@ -89,7 +90,7 @@ pub struct OfferRun<'a, F> {
     group_size: usize,
     unasked_peers: VecDeque<usize>,
     /// The peers that owe a receipt, each with the start of its upload.
-    open_peers: BTreeMap<usize, Option<Duration>>,
+    open_peers: LiteMap<usize, Option<Duration>>,
     /// The durations of the answered uploads of the current group.
     upload_durations: Vec<Duration>,
 }
@@ -110,7 +111,7 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
             permission_time: Duration::ZERO,
             group_size,
             unasked_peers: unasked_peers.into(),
-            open_peers: BTreeMap::new(),
+            open_peers: LiteMap::new(),
             upload_durations: Vec::new(),
         };
         run.replace_peers(peers.entries);
@@ -150,7 +151,7 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
 
     fn transmit_transactions(&mut self, exchanges: &mut Exchanges) {
         let now = exchanges.get_time();
-        self.open_peers.retain(|&peer, upload_time| {
+        for (&peer, upload_time) in &mut self.open_peers {
             match (exchanges.get_state(peer), self.offer.list_unanswered(peer)) {
                 (ExchangeState::Idle(_), []) => {
                     self.upload_durations.extend(upload_time.map(|time| now.saturating_sub(time)));
@@ -162,8 +163,8 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
                 }
                 _ => {}
             }
-            exchanges.get_state(peer) == ExchangeState::Pending
-        });
+        }
+        self.open_peers.retain(|&peer, _| exchanges.get_state(peer) == ExchangeState::Pending);
     }
 
     /// The uploads share the link, so once half of them are answered, the others need at most as long again.

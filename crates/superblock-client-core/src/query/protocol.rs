@@ -2,11 +2,9 @@
 //!
 //! A connection's first message has no forward secrecy, so every transaction and id follows the handshake.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
+use litemap::LiteMap;
 use superblock_chain::Hash;
 use superblock_verifier::{Endpoint, RequestId, TimeLimit, Timeouts};
 use superblock_wire::{
@@ -90,11 +88,11 @@ pub(super) enum Reply {
 pub(super) struct RoundProtocol {
     pub(super) timeouts: Timeouts,
     /// By peer.
-    pub(super) rounds: BTreeMap<usize, Round>,
-    pub(super) attempts: BTreeMap<RequestId, Attempt>,
+    pub(super) rounds: LiteMap<usize, Round>,
+    pub(super) attempts: LiteMap<RequestId, Attempt>,
     /// The requests that the handler has ended, each with the timeouts since then. Their connections stay open for a
     /// whole read pass, because a claim that has arrived must stand.
-    pub(super) draining_requests: BTreeMap<RequestId, u8>,
+    pub(super) draining_requests: LiteMap<RequestId, u8>,
     /// The last signed claim.
     pub(super) signed_claim: Option<SignedClaim>,
     /// The known tips that have arrived over Noise.
@@ -162,11 +160,14 @@ impl RoundRequests {
     pub(super) fn handle_input(&mut self, now: Duration, input: &Input<'_>) -> Option<Attempt> {
         let id = input.get_connection().and_then(|connection| self.table.find_request(connection));
         self.table.handle_input(&mut self.protocol, now, input);
-        let drained = self.protocol.draining_requests.extract_if(.., |_, timeout_count| {
+        let drained = self.protocol.draining_requests.iter_mut().filter_map(|(id, timeout_count)| {
             *timeout_count += u8::from(*input == Input::Timeout);
-            *timeout_count == DRAIN_TIMEOUT_COUNT
+            (*timeout_count == DRAIN_TIMEOUT_COUNT).then_some(*id)
         });
-        Vec::from_iter(drained).into_iter().for_each(|(id, _)| self.cancel(id));
+        for id in Vec::from_iter(drained) {
+            self.protocol.draining_requests.remove(&id);
+            self.cancel(id);
+        }
         self.protocol.attempts.get(&id?).copied()
     }
 }

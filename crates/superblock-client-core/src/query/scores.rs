@@ -1,7 +1,8 @@
 //! Each rival's score, which the decision does not need.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
+use litemap::LiteMap;
 use superblock_chain::{BlockReference, Consensus, Hash};
 use superblock_proof::{OpeningRequest, Score, Segment, compute_score};
 use superblock_wire::{Request, Response};
@@ -37,14 +38,14 @@ pub struct ScoreFetch<'a> {
     rivals: Vec<Rival>,
     is_started: bool,
     /// By candidate, the blocks to which its tip is proved to link.
-    linked_hashes: BTreeMap<usize, Vec<Hash>>,
+    linked_hashes: LiteMap<usize, Vec<Hash>>,
     scores: Vec<(Rival, Score)>,
 }
 
 impl<'a> ScoreFetch<'a> {
     /// `rivals` has one entry for each candidate.
     pub fn new(consensus: &'a Consensus, rivals: Vec<Rival>) -> Self {
-        Self { consensus, rivals, is_started: false, linked_hashes: BTreeMap::new(), scores: Vec::new() }
+        Self { consensus, rivals, is_started: false, linked_hashes: LiteMap::new(), scores: Vec::new() }
     }
 
     /// Returns the score of `rival`, if any candidate has proved it.

@@ -1,11 +1,11 @@
 //! Cookies, tickets and hellos: what each machine has said about when it serves the client. None of it is authenticated.
 
 use std::{
-    collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
+use litemap::LiteMap;
 use superblock_chain::Work;
 use superblock_verifier::{Endpoint, RequestId, StatedTip, Timeouts};
 use superblock_wire::{
@@ -39,10 +39,10 @@ struct TimedCookie {
 /// A ticket stays until it is used, so that a retry keeps its position in the queue. Any other cookie would link two calls,
 /// and ends with its own.
 #[derive(Clone, Debug, Default)]
-pub struct Tickets(Arc<Mutex<BTreeMap<(PublicKey, usize), TimedCookie>>>);
+pub struct Tickets(Arc<Mutex<LiteMap<(PublicKey, usize), TimedCookie>>>);
 
 impl Tickets {
-    fn lock_cookies(&self) -> MutexGuard<'_, BTreeMap<(PublicKey, usize), TimedCookie>> {
+    fn lock_cookies(&self) -> MutexGuard<'_, LiteMap<(PublicKey, usize), TimedCookie>> {
         self.0.lock().expect("no holder of the lock can panic")
     }
 

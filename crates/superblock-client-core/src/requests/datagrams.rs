@@ -308,10 +308,10 @@ impl RequestTable {
 
     /// Makes the requests that have waited for a cookie of `endpoint` due.
     fn release_data_requests(&mut self, endpoint: Endpoint) {
-        let waiting = self.entries.values_mut().filter(|entry| entry.endpoint == endpoint);
+        let waiting = self.entries.iter_mut().filter(|(_, entry)| entry.endpoint == endpoint);
         waiting
-            .filter(|entry| entry.is_data_request())
-            .for_each(|entry| entry.progress_at = Some(Duration::ZERO));
+            .filter(|(_, entry)| entry.is_data_request())
+            .for_each(|(_, entry)| entry.progress_at = Some(Duration::ZERO));
     }
 
     /// Returns `None` if `chunk` adds nothing.

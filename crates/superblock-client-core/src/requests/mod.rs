@@ -18,15 +18,12 @@ mod streams;
 mod tests;
 mod websockets;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::LazyLock,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::LazyLock, time::Duration};
 
 pub use admission::Tickets;
 pub use budget::{Allowance, Traffic, TrafficBudget};
 pub use interface::{Action, ConnectionId, Input, StateMachine};
+use litemap::LiteMap;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 pub(crate) use superblock_verifier::Carrier;
 use superblock_verifier::{Candidate, ConnectionFailure, Endpoint, RequestId, SendStamp, Timeouts};
@@ -141,7 +138,7 @@ pub(crate) struct Entry {
     nonce: Option<Nonce>,
     tip: Option<ShortHash>,
     /// The unanswered parts, by their index in the [`DatagramForm`].
-    bodies: BTreeMap<usize, (Part, Body)>,
+    bodies: LiteMap<usize, (Part, Body)>,
     connection: Option<Connection>,
 }
 
@@ -196,13 +193,13 @@ impl Entry {
 /// The open requests of one state machine, with their connections and cookies.
 #[derive(Debug)]
 pub(crate) struct RequestTable {
-    entries: BTreeMap<RequestId, Entry>,
+    entries: LiteMap<RequestId, Entry>,
     sent_datagrams: Vec<SentDatagram>,
     /// The key and the replica count of each node.
     keys: Vec<(PublicKey, usize)>,
     websocket_entries: std::ops::Range<usize>,
-    machines: BTreeMap<Endpoint, Machine>,
-    plain_replies: BTreeMap<RequestId, (Carrier, Vec<u8>)>,
+    machines: LiteMap<Endpoint, Machine>,
+    plain_replies: LiteMap<RequestId, (Carrier, Vec<u8>)>,
     /// The requests for attestations that machines have accepted with a hello, until the caller takes them.
     accepted_attachments: Vec<(RequestId, Endpoint, Nonce)>,
     /// Whether a request other than a [`PlainRequest`] has been opened.
@@ -219,7 +216,7 @@ pub(crate) struct RequestTable {
     passes_large_chunks: Option<bool>,
     idle_connections: Vec<ConnectionId>,
     /// By peer, the reads of its failed connections that their bytes do not account for.
-    wasted_read_counts: BTreeMap<usize, u32>,
+    wasted_read_counts: LiteMap<usize, u32>,
     /// Whether the client itself has failed to send a request.
     has_local_failure: bool,
     /// The hello replies and the tickets so far.
@@ -248,12 +245,12 @@ impl RequestTable {
     ) -> Self {
         let mut generator = StdRng::from_seed(seed);
         let mut table = Self {
-            entries: BTreeMap::new(),
+            entries: LiteMap::new(),
             sent_datagrams: Vec::new(),
             keys: nodes.into_iter().map(|node| (node.key, node.replica_count)).collect(),
             websocket_entries: 0..0,
-            machines: BTreeMap::new(),
-            plain_replies: BTreeMap::new(),
+            machines: LiteMap::new(),
+            plain_replies: LiteMap::new(),
             accepted_attachments: Vec::new(),
             has_timed_request: false,
             answer_count: 0,
@@ -262,7 +259,7 @@ impl RequestTable {
             has_fallback_answer: false,
             passes_large_chunks: None,
             idle_connections: Vec::new(),
-            wasted_read_counts: BTreeMap::new(),
+            wasted_read_counts: LiteMap::new(),
             has_local_failure: false,
             status_count: 0,
             connection_count: 0,
@@ -285,7 +282,7 @@ impl RequestTable {
         self.is_over_budget
     }
 
-    pub(crate) fn entries(&self) -> &BTreeMap<RequestId, Entry> {
+    pub(crate) fn entries(&self) -> &LiteMap<RequestId, Entry> {
         &self.entries
     }
 
@@ -323,7 +320,7 @@ impl RequestTable {
         self.has_fallback_answer
     }
 
-    pub(crate) fn machines(&self) -> &BTreeMap<Endpoint, Machine> {
+    pub(crate) fn machines(&self) -> &LiteMap<Endpoint, Machine> {
         &self.machines
     }
 
@@ -429,7 +426,8 @@ impl RequestTable {
             bodies: parts.into_iter().flatten().map(|part| (part, Body::default())).enumerate().collect(),
             connection: None,
         };
-        self.entries.entry(id).insert_entry(entry).into_mut()
+        self.entries.insert(id, entry);
+        &mut self.entries[&id]
     }
 
     /// Transmits what is unanswered of `id`, unless it has a connection already or cannot use `carrier`.
@@ -477,15 +475,19 @@ impl RequestTable {
 
     /// A connection that such a request still has owes responses, so it cannot carry another.
     fn remove_ended_requests(&mut self, timeouts: &Timeouts) {
-        let ended = self.entries.extract_if(.., |id, _| !timeouts.is_open(*id));
-        let connections = ended.filter_map(|(_, entry)| entry.connection);
-        self.actions.extend(connections.map(|connection| Action::Close { connection: connection.id }));
+        self.entries.retain(|id, entry| {
+            let is_open = timeouts.is_open(*id);
+            if !is_open && let Some(connection) = &entry.connection {
+                self.actions.push_back(Action::Close { connection: connection.id });
+            }
+            is_open
+        });
     }
 
     /// Advances the clock to the driver's time `now`, and passes the reply in `input` to `protocol`.
     pub(crate) fn handle_input(&mut self, protocol: &mut impl Protocol, now: Duration, input: &Input<'_>) {
         protocol.timeouts_mut().clock_mut().advance_to(now);
-        self.machines.values_mut().for_each(|machine| machine.remove_expired_cookie(now));
+        self.machines.iter_mut().for_each(|(_, machine)| machine.remove_expired_cookie(now));
         self.has_local_failure |= matches!(
             input,
             Input::UnsentDatagram(_)

@@ -15,10 +15,11 @@ mod attempt;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 #[cfg(test)]
 pub(crate) use attempt::find_due_time;
+use litemap::LiteMap;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, Endpoint, RequestId, Timeouts};
 
@@ -113,7 +114,7 @@ struct Schedule {
 #[derive(Debug)]
 pub(crate) struct Scheduler {
     profile: LinkProfile,
-    schedules: BTreeMap<RequestId, Schedule>,
+    schedules: LiteMap<RequestId, Schedule>,
     /// The answers of the table that have added tokens.
     answer_count: u32,
     /// The hedges and repeats since the last answer or added carrier, and whether one has been added since the last answer.
@@ -138,7 +139,7 @@ impl Scheduler {
     pub(crate) fn new(profile: LinkProfile, seed: [u8; 32]) -> Self {
         Self {
             profile,
-            schedules: BTreeMap::new(),
+            schedules: LiteMap::new(),
             answer_count: 0,
             repeat_count: 0,
             has_added_carrier: false,

@@ -1,7 +1,8 @@
 //! What the planner asks of the dispatcher, and the facts about tips on which both decide.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
+use litemap::LiteMap;
 use superblock_chain::Work;
 use superblock_verifier::{
     AdvisoryGap, Endpoint, Evidence, FORK_SAMPLE_COUNT, PeerIndex, RequestId, Round, Tip, TipIndex,
@@ -38,7 +39,7 @@ pub(super) struct Query {
 #[derive(Debug, Default)]
 pub(super) struct AdvisoryPlan {
     pub(super) gaps: Vec<(Endpoint, AdvisoryGap)>,
-    pub(super) queries: BTreeMap<TipIndex, Query>,
+    pub(super) queries: LiteMap<TipIndex, Query>,
     /// The heavier tips that have passed a screen after their fork points, the heaviest first.
     pub(super) screened_tips: Vec<TipIndex>,
     /// One of those that has shown its real work.
@@ -49,7 +50,7 @@ pub(super) struct AdvisoryPlan {
 pub(super) struct Plan {
     /// Set once the sync is over.
     pub(super) result: Option<Result<VerifiedChain, UndecidedReason>>,
-    pub(super) queries: BTreeMap<TipIndex, Query>,
+    pub(super) queries: LiteMap<TipIndex, Query>,
     pub(super) advisory: AdvisoryPlan,
     /// The machines whose first claims are needed.
     pub(super) awaited_machines: Vec<Endpoint>,
@@ -62,7 +63,7 @@ pub(super) struct Plan {
     pub(super) needs_attestations: bool,
     pub(super) draw_count: usize,
     /// The rivals whose close races are being checked with new claims, each with its first such request.
-    pub(super) race_checks: BTreeMap<TipIndex, RequestId>,
+    pub(super) race_checks: LiteMap<TipIndex, RequestId>,
     /// The refusal for the slow claims that hold up a tip.
     pub(super) blocker: Option<UndecidedReason>,
 }

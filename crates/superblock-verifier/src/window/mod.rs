@@ -8,7 +8,9 @@
 mod clock;
 mod controls;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
+
+use litemap::LiteMap;
 
 use self::controls::{ControlLimits, ControlSeries, JITTER_TOLERANCE};
 pub use self::{
@@ -171,8 +173,8 @@ struct Backlog {
 #[derive(Debug, Default)]
 pub struct Timeouts {
     clock: LinkClock,
-    timers: BTreeMap<RequestId, Timer>,
-    machines: BTreeMap<Endpoint, MachineRecord>,
+    timers: LiteMap<RequestId, Timer>,
+    machines: LiteMap<Endpoint, MachineRecord>,
     next_id: RequestId,
     /// The lowest that any peer has shown, so that slow peers cannot lengthen their own timeouts.
     round_trip: Option<Duration>,
@@ -278,9 +280,9 @@ impl Timeouts {
     /// Lets the open requests whose timeouts permit no adoption expire without control requests.
     pub fn waive_controls(&mut self) {
         self.timers
-            .values_mut()
-            .filter(|timer| !timer.permits_adoption)
-            .for_each(|timer| timer.control_carrier = None);
+            .iter_mut()
+            .filter(|(_, timer)| !timer.permits_adoption)
+            .for_each(|(_, timer)| timer.control_carrier = None);
     }
 
     /// Records whether any peer could answer a control request. Returns whether that is new: the timeouts until then count for no adoption.
@@ -457,7 +459,7 @@ impl Timeouts {
     /// Discards the time that has counted against the open requests, the expired ones included.
     pub(crate) fn restart_timers(&mut self, awaits_overloaded_machines: bool) {
         (self.awaits_overloaded_machines, self.restarted_at) = (awaits_overloaded_machines, self.clock.now());
-        for timer in self.timers.values_mut() {
+        for (_, timer) in &mut self.timers {
             timer.update_count(self.clock.now());
             (timer.counted_duration, timer.has_expired, timer.completed_at) = (Duration::ZERO, false, None);
         }
@@ -472,8 +474,8 @@ impl Timeouts {
 
     /// Records that the client lacked a resource for a datagram to `endpoint`. Its full attempts need one more, where UDP applies.
     pub fn record_unsent_datagram(&mut self, endpoint: Endpoint) {
-        for timer in
-            self.timers.values_mut().filter(|timer| timer.endpoint == endpoint && timer.uses_datagrams)
+        for (_, timer) in
+            self.timers.iter_mut().filter(|(_, timer)| timer.endpoint == endpoint && timer.uses_datagrams)
         {
             timer.missing_datagram_count = (timer.missing_datagram_count + 1).min(ATTEMPT_DATAGRAM_COUNT);
             // Its connection stays, so its controls must still show a gap.

@@ -3,11 +3,9 @@
 //! An item goes to one peer, and to further ones only as those deny it, prove a block that is not stable, fail or are late. So the bytes grow
 //! linearly with the number of items, and a peer learns only the ids that it is needed for.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-};
+use std::{collections::BTreeSet, mem};
 
+use litemap::LiteMap;
 use superblock_chain::Hash;
 use superblock_wire::{Claim, Request, message::MAXIMUM_PENDING_IDS};
 
@@ -49,7 +47,7 @@ struct SearchPeer {
 pub(super) struct Batches {
     peers: Vec<SearchPeer>,
     /// For each item, the positions in `peers` of those that have been given it.
-    asked_positions: BTreeMap<Item, Vec<usize>>,
+    asked_positions: LiteMap<Item, Vec<usize>>,
     /// Whether a batch has ended or become late since the last assignment.
     needs_assignment: bool,
     /// Whether the peers are expected to deny, so that their handshakes do not wait for each other.

@@ -4,8 +4,9 @@
 //! no proof header is opened together with the first proof header above it, its anchor. A peer first
 //! locates the payments, and then opens many blocks at once, which share their history nodes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use litemap::LiteMap;
 use superblock_chain::{
     BlockReference, Consensus, Hash, Header, interlink::compute_content_hash, payload::compute_path_root,
 };
@@ -44,7 +45,7 @@ pub(super) struct Proofs<'a> {
     /// prove the later block.
     pub(super) unproven: BTreeSet<Item>,
     /// What each peer still has to prove, by peer and height.
-    locations: BTreeMap<(usize, u64), Vec<Location>>,
+    locations: LiteMap<(usize, u64), Vec<Location>>,
 }
 
 impl<'a> Proofs<'a> {
@@ -58,7 +59,7 @@ impl<'a> Proofs<'a> {
                 ..SearchResults::default()
             },
             unproven: BTreeSet::new(),
-            locations: BTreeMap::new(),
+            locations: LiteMap::new(),
         }
     }
 
@@ -159,7 +160,7 @@ impl<'a> Proofs<'a> {
         claim: &Claim,
         request: &OpeningRequest,
         opening: &Opening,
-    ) -> Option<BTreeMap<u64, (Header, Hash, Hash)>> {
+    ) -> Option<LiteMap<u64, (Header, Hash, Hash)>> {
         let (tip_header, tip_hash) = (claim.tip.header, claim.tip.compute_hash());
         self.consensus.check_header(&tip_header, &tip_hash).ok().filter(|()| tip_header.height > 0)?;
         let blocks = opening.verify(self.consensus, &tip_header, tip_hash, request).ok()?.blocks;
@@ -228,7 +229,7 @@ impl<'a> Proofs<'a> {
             }
             _ => None,
         }));
-        for ((_, height), locations) in self.locations.range((peer, 0)..=(peer, u64::MAX)) {
+        for ((_, height), locations) in self.locations.iter().filter(|((other, _), _)| *other == peer) {
             if locations.iter().any(|location| self.unproven.contains(&Item::Payment(location.id))) {
                 heights.insert(*height);
             }

@@ -31,7 +31,7 @@ fn to_duration(milliseconds: u64) -> Duration {
 #[derive(Default)]
 struct RecordingProtocol {
     timeouts: Timeouts,
-    pending_response_counts: BTreeMap<RequestId, usize>,
+    pending_response_counts: LiteMap<RequestId, usize>,
     rejects_datagrams: bool,
     messages: Vec<(RequestId, Vec<u8>)>,
     claim_ids: Vec<RequestId>,

@@ -1,10 +1,8 @@
 //! The requests to undrawn machines about their own tips. The verifier sets their deadlines, which this module only extends.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
+use litemap::LiteMap;
 use superblock_verifier::{AdvisoryGap, Endpoint, PeerIndex, RequestId, Round, TipIndex};
 
 use super::{
@@ -35,7 +33,7 @@ pub(super) struct AdvisoryRequests {
     has_had_quorum: bool,
     link_check: LinkCheck,
     /// The link time at which each tip's first open round was opened.
-    round_times: BTreeMap<TipIndex, Duration>,
+    round_times: LiteMap<TipIndex, Duration>,
 }
 
 impl SyncState {

@@ -1,11 +1,8 @@
 //! How each machine has answered in this sync. That guides the plan and the choice of machines, and never a timeout.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::LazyLock,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::LazyLock, time::Duration};
 
+use litemap::LiteMap;
 use superblock_verifier::{
     ATTEMPT_DATAGRAM_COUNT, ClaimRecord, ClaimState, Endpoint, PeerIndex, RequestId, TipIndex,
     WIDE_SAMPLE_SIZE, Window,
@@ -194,7 +191,7 @@ impl SyncState {
         let evidence = self.evidence();
         // Many claims share few tips, and each comparison of two tips reads all claims.
         let (mut is_serving, mut results) =
-            (vec![false; evidence.nodes().len()], BTreeMap::from([(tip, true)]));
+            (vec![false; evidence.nodes().len()], LiteMap::<_, _>::from_iter([(tip, true)]));
         for claim in evidence.list_valid_claims() {
             is_serving[claim.peer.0] |=
                 *results.entry(claim.tip).or_insert_with(|| evidence.is_recent_ancestor(tip, claim.tip));

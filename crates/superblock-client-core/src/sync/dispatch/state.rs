@@ -1,11 +1,8 @@
 //! The open requests of a sync.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Mutex,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Mutex, time::Duration};
 
+use litemap::LiteMap;
 use rand::{Rng, rngs::StdRng};
 use superblock_verifier::{
     ClaimKind, Endpoint, Evidence, LinkClock, PeerIndex, RequestId, Round, Timeouts, TipIndex, Verifier,
@@ -122,7 +119,7 @@ pub(in crate::sync) struct SyncState {
     /// The first round for a proof.
     pub(in crate::sync) first_download: Option<RequestId>,
     /// For each rival in a close race, the first request with which both sides were asked again.
-    pub(in crate::sync) race_checks: BTreeMap<TipIndex, RequestId>,
+    pub(in crate::sync) race_checks: LiteMap<TipIndex, RequestId>,
 
     pub(super) table: RequestTable,
     pub(super) entries: EntrySearch,
@@ -138,12 +135,12 @@ pub(in crate::sync) struct SyncState {
     /// For delays and for the choice among machines.
     pub(super) generator: StdRng,
     start_unix_time: u64,
-    purposes: BTreeMap<RequestId, (Endpoint, Purpose)>,
-    pub(super) machines: BTreeMap<Endpoint, MachineStatus>,
+    purposes: LiteMap<RequestId, (Endpoint, Purpose)>,
+    pub(super) machines: LiteMap<Endpoint, MachineStatus>,
     /// The machines that are contacted only because they may be the other side of a partition.
     pub(super) down_machines: BTreeSet<Endpoint>,
     /// The results of [`Self::is_minority_tip`] for the present evidence. Each open round needs its tip's.
-    pub(super) minority_cache: Mutex<BTreeMap<TipIndex, bool>>,
+    pub(super) minority_cache: Mutex<LiteMap<TipIndex, bool>>,
 }
 
 impl Requester for SyncState {
@@ -175,7 +172,7 @@ impl SyncState {
             options,
             verifier,
             first_download: None,
-            race_checks: BTreeMap::new(),
+            race_checks: LiteMap::new(),
             table,
             entries: EntrySearch::new(
                 websockets.select_direct_list(list),
@@ -191,8 +188,8 @@ impl SyncState {
             marked_entries: Vec::new(),
             generator,
             start_unix_time: unix_time,
-            purposes: BTreeMap::new(),
-            machines: BTreeMap::new(),
+            purposes: LiteMap::new(),
+            machines: LiteMap::new(),
             down_machines: BTreeSet::new(),
             minority_cache: Mutex::default(),
         }
@@ -354,9 +351,9 @@ impl SyncState {
         };
         let summary = summarize(self);
         self.table.handle_input(&mut self.verifier, now, &input);
-        for (_, (endpoint, purpose)) in
-            Vec::from_iter(self.purposes.extract_if(.., |id, _| !self.table.entries().contains_key(id)))
-        {
+        let ended_ids = self.purposes.keys().copied().filter(|id| !self.table.entries().contains_key(id));
+        let ended_purposes = Vec::from_iter(ended_ids).into_iter().filter_map(|id| self.purposes.remove(&id));
+        for (endpoint, purpose) in Vec::from_iter(ended_purposes) {
             if let Purpose::Round { tip, extent } | Purpose::Advisory { tip: Some(tip), extent } = purpose {
                 self.record_answered_round(endpoint, tip, extent);
             }

@@ -41,7 +41,7 @@ impl Planner<'_> {
         } else {
             lighter.into_iter().for_each(|tip| _ = self.audit_against_lighter_tip(winner, tip));
         }
-        let queries = tips.into_iter().filter_map(|tip| self.plan.queries.remove_entry(&tip));
+        let queries = tips.into_iter().filter_map(|tip| Some((tip, self.plan.queries.remove(&tip)?)));
         (self.plan.advisory.queries, self.plan.advisory.gaps) = (queries.collect(), gaps);
         Halt::Pending
     }
@@ -61,7 +61,9 @@ impl Planner<'_> {
                     continue;
                 }
                 self.start_advisory_screen(tip, header.work);
-                self.plan.advisory.queries.extend(self.plan.queries.remove_entry(&tip));
+                if let Some(query) = self.plan.queries.remove(&tip) {
+                    self.plan.advisory.queries.insert(tip, query);
+                }
             }
             self.plan.advisory.gaps.push((endpoint, gap));
         }

@@ -1,7 +1,8 @@
 //! What to ask about the lighter tips.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::cmp::Reverse;
 
+use litemap::LiteMap;
 use superblock_verifier::{FORK_SAMPLE_COUNT, HEADER_BUDGET, Requirement, TipIndex};
 
 use super::{
@@ -30,7 +31,7 @@ struct OtherRivals {
     /// Whether an audit against a prompt one, which the sync cannot do without, is to come first.
     has_open_audit: bool,
     /// For each service, the heaviest one that is in a close race.
-    race_rivals: BTreeMap<Service, TipIndex>,
+    race_rivals: LiteMap<Service, TipIndex>,
 }
 
 impl Planner<'_> {
@@ -81,11 +82,8 @@ impl Planner<'_> {
         let has_open_audit = rivals.iter().any(|(rival, fork)| {
             self.get_service(*rival) == Service::Prompt && fork.ratio <= evidence.policy().close_race_ratio
         });
-        let mut others = OtherRivals {
-            are_many,
-            has_open_audit: has_open_audit && are_many,
-            race_rivals: BTreeMap::new(),
-        };
+        let mut others =
+            OtherRivals { are_many, has_open_audit: has_open_audit && are_many, race_rivals: LiteMap::new() };
         for (rival, fork) in &rivals {
             match self.examine_rival(leader, *rival, fork, &mut others) {
                 Ok(requirement) => requirements.push(requirement),

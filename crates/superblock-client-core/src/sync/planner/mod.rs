@@ -11,8 +11,9 @@ mod leader;
 mod peers;
 mod speculation;
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, time::Duration};
 
+use litemap::LiteMap;
 use superblock_chain::Work;
 use superblock_verifier::{
     AuditGap, ClaimState, Endpoint, Evidence, Missing, TipIndex, UndecidedReason, VerifiedChain,
@@ -50,7 +51,7 @@ pub(super) fn build_plan(state: &mut SyncState) -> Plan {
                 state.evidence().get_tip(tip).proof().is_none() && state.verifier.merge_known_headers(tip);
         }
         if !has_changed {
-            state.race_checks.extend(&plan.race_checks);
+            state.race_checks.extend(plan.race_checks.clone());
             return plan;
         }
     }
@@ -77,7 +78,7 @@ struct Planner<'a> {
     plan: Plan,
     /// The unrefuted tips, the heaviest first. A plan compares each with all others, so these facts are computed once.
     ranking: Vec<TipIndex>,
-    services: BTreeMap<TipIndex, Service>,
+    services: LiteMap<TipIndex, Service>,
     /// Whether any peer has been refuted, or any claimant slow.
     has_misbehaviour: bool,
     /// The tip that is expected to win.
@@ -146,7 +147,7 @@ impl<'a> Planner<'a> {
             _ => None,
         };
         if self.plan.result.is_some() {
-            (self.plan.draw_count, self.plan.queries) = (0, BTreeMap::new());
+            (self.plan.draw_count, self.plan.queries) = (0, LiteMap::new());
         }
         self.plan
     }
