@@ -35,9 +35,28 @@ The limit is 550 KB after gzip. Each row includes those above it, and other chan
 | `memory.copy` instead of inlined copies | 530 |
 
 Skipping `local-cse`, `ssa-nomerge` and `merge-locals` later gave about 3 KB more, and `--flatten --rereloop` would give 2 KB.
-`wasm-opt -Oz` alone gained 5 KB, and `-Z inline-mir=no` nothing. The instances of `BTreeMap` still take about 48 KB, and TOML about 40 KB.
+`wasm-opt -Oz` alone gained 5 KB, and `-Z inline-mir=no` nothing.
 A panic is now a trap without a message. Each poll runs inside a JavaScript `try`, so that the calls reject instead of hanging; no test causes one.
 Numbers cross as `bigint`, because the serializer refuses a `number` above 2^53, and a hostile claim can have any height.
+
+### After release 0.5.0
+
+The fixes of the verifier and the sync took the module from 531 to 568 KB. To find the causes, each function was compressed after the 24 KB that precede it.
+`BTreeMap` and `BTreeSet` had 49 KB in 871 functions, because each layout of keys and values repeats the balancing code. TOML had 36 KB.
+
+| change, each by itself | gzipped bytes |
+|---|---|
+| none | 568,151 |
+| **`LiteMap`, a sorted vector, for the maps by request, machine, peer and tip** | 530,965 |
+| **`--inline-max-stacksize=32`: LLVM no longer inlines a function with a larger frame into its only caller** | 555,131 |
+| `--enable-gvn-hoist --enable-gvn-sink` | 568,726 |
+| no sinking, machine LICM, constant hoisting or tail duplication | 573,075 |
+| `--inline-call-penalty=5` | 579,573 |
+
+After `LiteMap`, the frame limit gains less: limits of 0, 16 and 64 bytes gave 527,565, 523,786 and 522,287.
+`LiteMap` iterates in the order of `BTreeMap`, so no decision changes, and all platforms use it, so the native tests cover the browser's code.
+An insertion moves the later entries. So the maps by transaction id remain B-trees, and so do those that need `range` or are stored.
+On 565,505 bytes, `wasm-opt --low-memory-unused` gained 3 KB and `--gufa` 1 KB, and LLVM's inline thresholds 0 and 25 cost 3 and 15 KB.
 
 ## Time
 
