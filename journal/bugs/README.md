@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry records one bug: its trigger, its cause and its fix. The open ones are in [known-issues.md](../../docs/known-issues.md).
+Each entry records one bug: its trigger, its cause and its fix. The open ones are in [the README](../../README.md#known-issues).
 
 | entry | bug |
 |---|---|

@@ -20,7 +20,7 @@ the sync refuses with `unresolved_name` unless monitors attest it.
 **Tests.** `a_partial_lookup_lets_no_fork_win_whether_the_known_machine_is_dead_or_lags`, `the_machine_of_a_partial_lookup_is_asked_and_a_later_lookup_adds_the_others`, and those of `dial/address_families.rs`.
 
 **Cost.** One more query for a name with one family on a dual-stack device. Without monitors, a name whose one family always fails blocks the syncs that draw it, and with them it delays those by 4 s. A dual-stack
-device whose resolver fails every AAAA query has that for each name, although all peers answer (T75). The wallet's inputs are those of a hidden machine, so the safe result stays. The `dns-lookup` crate is a new dependency.
+device whose resolver fails every AAAA query has that for each name, although all peers answer (T79). The wallet's inputs are those of a hidden machine, so the safe result stays. The `dns-lookup` crate is a new dependency.
 
 **Found in the fix**, by a model that tested it and wrote none of it. With FORMERR or NOTAUTH the fork still won in 5 of 5 syncs, because glibc returns `EAI_NONAME` for those. As in [T44](t44-resolver-errors.md),
 `h_errno` now tells them from a missing name. Treating every `EAI_NONAME` as a failure would have blocked the names of the hosts file. Test: `a_format_error_is_no_missing_name`.

@@ -81,6 +81,14 @@ fn an_honest_peer_that_serves_no_request_for_13_s_prevents_a_lighter_fork_only_w
 }
 
 #[test]
+#[should_panic(expected = "T8: ")]
+fn an_unheard_honest_peer_prevents_a_lighter_fork_without_monitors() {
+    let record = set_up_new_client(oppose_peer(start_late(&HONEST, 5 * WINDOW), 7)).run_sync();
+    let tip = record.outcome.result.map(|chain| chain.tip()).ok();
+    assert!(tip != Some(LIGHTER.tip()), "T8: the lighter fork won");
+}
+
+#[test]
 fn a_paused_peer_blocks_no_sync() {
     for (deadline_milliseconds, limit_milliseconds) in [(45_000, 14_500), (10_000, 6500)] {
         let paused = start_late(&HONEST, to_duration(3_600_000));

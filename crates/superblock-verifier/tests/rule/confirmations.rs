@@ -228,6 +228,16 @@ fn more_than_four_half_lives_of_confirmations_are_counted_at_the_highest_difficu
 }
 
 #[test]
+#[should_panic(expected = "C7d: ")]
+fn the_count_of_a_deep_payment_is_its_depth_after_a_fall_of_the_difficulty() {
+    let miner = mine_stored_tip().set_step(600).mine_blocks(132).set_step(60).mine_blocks(8000);
+    let chain = adopt_chain(miner, STORED_HEIGHT + 8000, 2);
+    let height = chain.proof().get_headers_after(STORED_HEIGHT + 5000)[0].header.height;
+    let (count, depth) = (count_confirmations(&chain, height, height), chain.tip().height + 1 - height);
+    assert!(count == depth, "C7d: {count} confirmations at a depth of {depth}");
+}
+
+#[test]
 fn a_rise_above_the_payment_limits_the_count_only_with_a_stored_reference() {
     let miner = mine_stored_tip().set_step(1).mine_blocks(600);
     let chain = miner.clone().build_chain();
