@@ -27,6 +27,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 |---|---|---|
 | [admission](admission.md) | Admission: the entry decides who is served when | |
 | [admission-check](admission-check.md) | Checking the promises of admission on real processes | |
+| [advisory-tips](advisory-tips.md) | Advisory tips | |
 | [backup](backup.md) | Backup and restore as commands | |
 | [baseline](baseline.md) | The baseline | |
 | [bindings](bindings.md) | Asynchronous calls and packages | |
@@ -60,6 +61,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [generator-speed](generator-speed.md) | Generating histories quickly | |
 | [header-and-proof-layout](header-and-proof-layout.md) | The header and the proof | |
 | [history-checker](history-checker.md) | Recording and checking a run | |
+| [holds](holds.md) | Under load, a sync asks its entry again instead of the peer | |
 | [hostile-nodes](hostile-nodes.md) | Hostile nodes that play well | |
 | [hostile-peers-and-machine-faults](hostile-peers-and-machine-faults.md) | Hostile peers and faults of one machine | |
 | [key-rotation](key-rotation.md) | Rotating the publisher's key, and edits of a list | |
@@ -68,6 +70,8 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [late-claims](late-claims.md) | Lost tips, and the last seconds of a hostile delay | |
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
 | [million-syncs](million-syncs.md) | A million syncs that finish | |
+| [miner-evidence](miner-evidence.md) | When a miner may extend an old tip | |
+| [monitor-mark-durations](monitor-mark-durations.md) | Which offences earn a long mark | |
 | [monitor-marks](monitor-marks.md) | Monitors: probes, marks and complaints | |
 | [monitors](monitors.md) | Monitors: the wallet's side | |
 | [mutation-testing](mutation-testing.md) | Mutation testing | |
@@ -81,6 +85,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [payments](payments.md) | Sends, resends and the search for payments | |
 | [peer-network](peer-network.md) | A network of 1,000 nodes | |
 | [performance-0.2](performance-0.2.md) | The figures of 0.2.0 | [relay-load](relay-load.md) |
+| [pool-journal](pool-journal.md) | Keeping accepted transactions through a crash | |
 | [population-model](population-model.md) | Overload on a virtual clock | |
 | [promise-check-0.5](promise-check-0.5.md) | Checking the promises of 0.5 on real processes | |
 | [prover-speed](prover-speed.md) | Prover CPU per sync | |
@@ -96,9 +101,11 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [release-check-0.5](release-check-0.5.md) | The checks before release 0.5.0 | |
 | [remaining-cpu](remaining-cpu.md) | What is left in the client's and the prover's CPU time | |
 | [request-timing](request-timing.md) | When to ask for the update, the hedge delay, and the slowest 1% | [relayed-claims](relayed-claims.md) |
+| [root-and-the-data-directory](root-and-the-data-directory.md) | What root may do in a directory of the service user | |
 | [scheduler](scheduler.md) | One scheduler for a call's requests, and the search for an entry | |
 | [second-verifier](second-verifier.md) | A second verifier, written from the protocol page | |
 | [security-holes](security-holes.md) | Holes found in the design and in the first implementation | |
+| [send-index](send-index.md) | The send index: how a new client notices a lost state | |
 | [sends](sends.md) | Sends: who knows that bytes are new, and what undoes a withdrawal | |
 | [signed-lists](signed-lists.md) | Signed lists: the network's name, superseded lists and key rotation | |
 | [simulator](simulator.md) | The simulator and its oracle | partly: [simulator-judge](simulator-judge.md) |

@@ -63,6 +63,12 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t59-outage-without-tcp](t59-outage-without-tcp.md) | T59: a silent outage made syncs without TCP refuse |
 | [t60-list-needs-another-lookup](t60-list-needs-another-lookup.md) | T60: behind a silent first name server, a newer list never arrived |
 | [t61-unread-name-configuration](t61-unread-name-configuration.md) | T61: a failed read of the resolver's files counted as an empty file |
+| [t69-partition-hides-heavier-chain](t69-partition-hides-heavier-chain.md) | T69: wallets verified the lighter side of a partition |
+| [t70-replayed-list-removes-monitors](t70-replayed-list-removes-monitors.md) | T70: a replayed list removed a wallet's monitors |
+| [t71-partial-lookup](t71-partial-lookup.md) | T71: a failed AAAA query hid the honest machine |
+| [t72-flooded-link](t72-flooded-link.md) | T72: hostile peers flooded the phone's link, and their answers showed that it worked (partly fixed) |
+| [t73-deep-ancestor-evades-marks](t73-deep-ancestor-evades-marks.md) | T73: a staller that names a block just over k deep is never marked |
+| [t74-harmless-claims-use-up-complaints](t74-harmless-claims-use-up-complaints.md) | T74: harmless claims use up a wallet's complaints |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |
@@ -107,6 +113,22 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w42-withdrawal-in-a-full-state](w42-withdrawal-in-a-full-state.md) | W42: in a full state, a cancelled send undid its withdrawal |
 | [w43-deferred-kotlin-cancellation](w43-deferred-kotlin-cancellation.md) | W43: Kotlin's `cancel` reached the library after a withdrawal |
 | [w44-task-group-cancels-later](w44-task-group-cancels-later.md) | W44: a task group cancels its send after the withdrawal (partly fixed) |
+| [w61-slow-write-permits-second-payment](w61-slow-write-permits-second-payment.md) | W61: a first attempt fails after a slow write, and is mined |
+| [w62-cancellation-permits-second-payment](w62-cancellation-permits-second-payment.md) | W62: a cancelled first attempt raises an error, and is mined |
+| [w63-withdrawal-in-other-tab](w63-withdrawal-in-other-tab.md) | W63: a tab transmits a send that another tab has withdrawn |
+| [w64-cancelled-send-lost-on-full-disk](w64-cancelled-send-lost-on-full-disk.md) | W64: a send that is cancelled on a full disk is lost silently |
+| [w65-restored-state-unreported](w65-restored-state-unreported.md) | W65, K9: a restored or deleted state gives no `state_recovery` |
+| [w66-notices-lost-by-kill-or-eviction](w66-notices-lost-by-kill-or-eviction.md) | W66, K10: a kill or an eviction loses a notice |
+| [w67-repeated-payment](w67-repeated-payment.md) | W67: one hostile peer lowered the count of a repeated payment |
+| [w68-false-not-found](w68-false-not-found.md) | W68: five denials gave `not_found` while three peers had not answered |
+| [w72-old-list-removes-entries](w72-old-list-removes-entries.md) | W72: a list of 0.4.0 removed a wallet's entries |
+| [w78-frozen-tab-blocks-others](w78-frozen-tab-blocks-others.md) | W78: a tab that is frozen during a write blocks the others |
+| [w79-python-exit-and-main-thread](w79-python-exit-and-main-thread.md) | W79: Python does not exit beside a follower, and calls fail after the main thread |
+| [w80-fork-inherits-watchlist-lock](w80-fork-inherits-watchlist-lock.md) | W80: a forked child deadlocks on the watchlist |
+| [w81-state-recovery-reported-twice](w81-state-recovery-reported-twice.md) | W81: one corruption gives `state_recovery` twice |
+| [w83-npm-package-lacks-calls](w83-npm-package-lacks-calls.md) | W83: the npm package lacks two calls, and its dependency |
+| [w84-node-aborts-slow-connect](w84-node-aborts-slow-connect.md) | W84: Node never reaches a distant entry with two address families |
+| [w85-send-stays-with-websocket-entry](w85-send-stays-with-websocket-entry.md) | W85: after one call behind a firewall, sends went to one entry |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |
@@ -137,6 +159,23 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [n33-connect-filter-needs-capability](n33-connect-filter-needs-capability.md) | N33: some kernels filter connects only with a capability (a limit) |
 | [n34-restored-pool-without-space](n34-restored-pool-without-space.md) | N34: a restored pool had no disk reservation |
 | [n35-late-insertion-corrupts-pool](n35-late-insertion-corrupts-pool.md) | N35: a stopping node corrupted its saved pool |
+| [n48-inbound-proof](n48-inbound-proof.md) | N48 and K4: a node stayed ready on a lighter fork |
+| [n49-restored-miner-without-peers](n49-restored-miner-without-peers.md) | N49 (K1): a restored miner reversed a stable payment |
+| [n50-unready-miner-overtakes](n50-unready-miner-overtakes.md) | N50: a miner overtook the heavier chain that it was downloading |
+| [n51-refused-directory-flush](n51-refused-directory-flush.md) | N51, K14: a refused flush of the directory counted as done |
+| [n52-old-pool-on-new-network](n52-old-pool-on-new-network.md) | N52, K12: a pool of release 0.4.0 was mined on another network |
+| [n53-dead-peers-displace-blocking-mark](n53-dead-peers-displace-blocking-mark.md) | N53: dead peers displace the mark of a peer that blocks syncs |
+| [n54-ipv4-monitors-mark-dual-stack-peers](n54-ipv4-monitors-mark-dual-stack-peers.md) | N54: monitors without IPv6 mark every dual-stack peer |
+| [n55-monitor-attests-stale-tip](n55-monitor-attests-stale-tip.md) | N55: monitors that lose TCP attest a stale tip |
+| [n57-start-during-clock-step](n57-start-during-clock-step.md) | N57 (K19): a miner that started during a step of all clocks stopped the network |
+| [n58-dead-node-stops-miner](n58-dead-node-stops-miner.md) | N58 (K20): one dead or delisted node held a miner |
+| [n59-reservation-stops-miner](n59-reservation-stops-miner.md) | N59, K21: a restored pool's reservation took the space for its blocks |
+| [n60-outage-restarts-fork](n60-outage-restarts-fork.md) | N60: each outage restarted a fork's download |
+| [n61-polls-exceed-outbound-limit](n61-polls-exceed-outbound-limit.md) | N61: a node kept up to 29 outbound peers |
+| [n63-slow-source](n63-slow-source.md) | N63: one slow source doubled a short catch-up |
+| [n64-shared-step-confirms-clock](n64-shared-step-confirms-clock.md) | N64: a step that the seeds had shared confirmed a wrong clock for an hour |
+| [n65-disk-stall-silences-node](n65-disk-stall-silences-node.md) | N65, N66: a stalled disk silenced the honest peer, and a lighter fork won |
+| [n67-failed-repair-stops-node](n67-failed-repair-stops-node.md) | N67: a repair that could not be written stopped the node |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
 | [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |
@@ -144,6 +183,11 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [l5-no-udp-and-one-family](l5-no-udp-and-one-family.md) | L5: no sync on a network without UDP and IPv6 |
 | [l6-known-tip-exhausts-budget](l6-known-tip-exhausts-budget.md) | L6: the wait for a known tip uses up the traffic budget |
 | [l7-own-failure-names-peers](l7-own-failure-names-peers.md) | L7: the phone's own failure names honest peers as stalled |
+| [l9-honest-peers-named-as-stalled](l9-honest-peers-named-as-stalled.md) | L9, K18: honest peers in `stalled_peers` |
+| [l10-direct-requests-collapse-peers](l10-direct-requests-collapse-peers.md) | L10: one restart, tie or reorg collapsed the peers |
+| [l11-new-list-collapses-network](l11-new-list-collapses-network.md) | L11: publishing a list collapsed the network |
+| [l12-sync-stops-sending](l12-sync-stops-sending.md) | L12: a sync stopped sending when all peers were marked |
+| [l13-drains-halve-capacity](l13-drains-halve-capacity.md) | L13: two drains give healthy peers marks of 10 minutes |
 | [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
 | [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |
 | [o3-forgotten-rotation](o3-forgotten-rotation.md) | O3: a restored node forgot the publisher's rotation |
@@ -172,6 +216,19 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [o29-restore-overwrites-key](o29-restore-overwrites-key.md) | O29: a restore overwrote the node's key |
 | [o30-dropped-signing-key](o30-dropped-signing-key.md) | O30: a new list dropped a peer's signing key |
 | [o31-history-in-existing-directory](o31-history-in-existing-directory.md) | O31: the manual copied the history into a subdirectory |
+| [o34-backup-of-damaged-log](o34-backup-of-damaged-log.md) | O34: `backup` certified a damaged log |
+| [o35-root-follows-links](o35-root-follows-links.md) | O35: the service user directed root's `backup` and `restore` |
+| [o36-copies-widen-modes](o36-copies-widen-modes.md) | O36: a copy of the private key became readable by all |
+| [o37-downgrade-forgets-list](o37-downgrade-forgets-list.md) | O37: a downgraded node forgot its signed list |
+| [o38-rolling-restart-ends-attestation](o38-rolling-restart-ends-attestation.md) | O38: the documented rolling restart ends all attestations |
+| [o39-restored-key-stays-roots](o39-restored-key-stays-roots.md) | O39: a repeated `restore` left the key to root |
+| [o40-unreadable-log-blocks-restore](o40-unreadable-log-blocks-restore.md) | O40: an unreadable log prevented its own restore |
+| [o41-failed-start-hides-changed-key](o41-failed-start-hides-changed-key.md) | O41: a failed start hid a changed key |
+| [o42-path-not-utf-8](o42-path-not-utf-8.md) | O42: four commands panicked on a path that is not UTF-8 |
+| [o43-key-path-resolved](o43-key-path-resolved.md) | O43: `backup` failed after an update of the key's secret |
+| [o49-damaged-key-passes](o49-damaged-key-passes.md) | O49: a key file with a flipped bit passed every check |
+| [o50-restore-from-running-node](o50-restore-from-running-node.md) | O50: a restore from a running node's directory installed a corrupt store |
+| [o51-edit-drops-monitors](o51-edit-drops-monitors.md) | O51: an edit of the list dropped the network file's monitors |
 | [c1-c6-weakened-tests](c1-c6-weakened-tests.md) | C1 to C6: weakened tests |
 | [c6-no-mutation-test-in-ci](c6-no-mutation-test-in-ci.md) | C6: no mutation test in CI |
 | [c7-narrowed-promises](c7-narrowed-promises.md) | C7: narrowed promises and contradictions |
@@ -185,3 +242,16 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [flaky-saturated-scenarios](flaky-saturated-scenarios.md) | Scenarios refuse syncs on saturated cores (partly fixed) |
 | [flaky-scenario-shutdown](flaky-scenario-shutdown.md) | The end of a scenario made its last node unready |
 | [flaky-tcp-filter-without-root](flaky-tcp-filter-without-root.md) | Two tests of the TCP filter failed without root |
+| [casts-on-32-bit-platforms](casts-on-32-bit-platforms.md) | Two casts of heights on 32-bit platforms |
+| [k11-crash-loses-accepted-transactions](k11-crash-loses-accepted-transactions.md) | K11: a crash lost the accepted transactions |
+| [k13-cut-log-and-unknown-network](k13-cut-log-and-unknown-network.md) | K13: a copy with a cut log, and a directory of unknown network |
+| [k16-silent-damage-found-late](k16-silent-damage-found-late.md) | K16: silent damage is found only by the next scrub |
+| [k18-honest-peers-get-long-marks](k18-honest-peers-get-long-marks.md) | K18: honest peers get marks of 10 minutes |
+| [k24-fork-fills-disk](k24-fork-fills-disk.md) | K24: one heavier fork has no bound but the disk |
+| [k25-monitors-as-a-trusted-majority](k25-monitors-as-a-trusted-majority.md) | K25: what control of the monitors gives |
+| [k26-evasions-of-marks](k26-evasions-of-marks.md) | K26: further evasions of marks |
+| [k27-any-certificate](k27-any-certificate.md) | K27: `wss://` accepts any certificate, and the manual did not say so |
+| [k30-colluding-outbound-peers](k30-colluding-outbound-peers.md) | K30: two colluding outbound peers held each block for 10 s |
+| [k5-k6-unreached-machines](k5-k6-unreached-machines.md) | K5, K6: an honest machine that the wallet never reaches |
+| [p108-unready-peer-in-unattested-sync](p108-unready-peer-in-unattested-sync.md) | P108: an unattested sync verified although a drawn peer was catching up |
+| [repeated-and-stale-sends-in-results](repeated-and-stale-sends-in-results.md) | Repeated and stale sends in results, and two faults of the state file |
