@@ -121,12 +121,17 @@ fn is_firewalled(state: &SyncState, endpoint: Endpoint) -> bool {
 }
 
 /// Returns whether the rounds about `tip` to `endpoint` are not repeated. On a loaded network, the tokens are kept from the
-/// machines that are idle and yet have missed a round.
+/// machines that are idle and yet have missed a round, for as long as the sync has another source.
 fn is_suspended_source(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> bool {
     state.is_loaded()
         && state.entries.is_rejected(endpoint)
         && !state.table.get_machine(endpoint).is_busy
         && !state.is_disputed(tip)
+        && (state.has_ticket()
+            || state.list_entries().next().is_some()
+            || state.list_requests().any(|(_, entry, purpose)| {
+                is_round_for(purpose, tip) && state.table.get_machine(entry.endpoint).is_busy
+            }))
 }
 
 fn is_claimant(state: &SyncState, endpoint: Endpoint, tip: TipIndex) -> bool {
