@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use superblock_simulator::{PeerRecord, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{adversary::RelayFault, chains::build_stored_chain};
+use superblock_wire::datagram::{DatagramRequest, Tag};
 
 use crate::fixture::*;
 
@@ -164,5 +165,19 @@ fn a_sync_whose_peers_are_all_marked_and_whose_entry_fails_still_asks_them() {
             let record = SyncSetup { loss_probability: 0.1, ..setup }.run_sync();
             assert_adopts_honest_tip(&record);
         }
+    }
+}
+
+/// Its relayed claim is too light to answer for it, and it drops the wallets' requests for 3 s.
+#[test]
+fn a_live_peer_that_must_answer_directly_gets_no_full_attempt_at_first() {
+    let peer = SimulatedPeer::from_prover(&build_fork(5, 0)).alter_datagrams(|context, request, actions| {
+        let is_relayed = matches!(request, DatagramRequest::Claim { tag, .. } if *tag == Tag::default());
+        if is_relayed || context.now >= to_duration(3000) { actions } else { Vec::new() }
+    });
+    for record in run_syncs(&[peer], &[create_busy_node()]) {
+        assert_adopts_honest_tip(&record);
+        let PeerRecord { datagrams, connection_count, .. } = &record.peers[0];
+        assert!(datagrams.len() <= 6 && *connection_count == 0, "{datagrams:?}, {connection_count} connects");
     }
 }

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | an omitted or unready claim | a busy or listed relay says that it is pending, because the peer was in order a moment ago |
 //! | the claim of a peer that is a few blocks behind | the entry is asked for it once more |
+//! | the full attempt at a peer whose relayed claim does not suffice | its datagrams are repeated at doubling intervals |
 //! | the claim of a *down* peer | the first relay request is open, or it is pending |
 //! | the rounds about a new block | most peers lack that block too |
 //!
@@ -110,6 +111,17 @@ impl SyncState {
             && evidence.accepts_any_machine(peer)
             && !self.table.entries()[&id].is_sent()
             && evidence.rank_tips().first().copied().is_some_and(is_behind)
+    }
+
+    /// Returns whether `id` gets no full attempt yet, because a relay has shown that its peer's only machine is alive.
+    pub(super) fn is_paced_claim(&self, id: RequestId) -> bool {
+        let entry = &self.table.entries()[&id];
+        let peer = &self.evidence().nodes()[entry.endpoint.peer];
+        self.is_loaded()
+            && self.may_hold()
+            && peer.has_answered()
+            && peer.windows.len() == 1
+            && !self.table.prefers_stream(entry)
     }
 
     /// Returns the *down* peers whose claims a relay request should name, because every sync needs them.

@@ -213,6 +213,9 @@ impl Relays {
             }
         }
         let needs_entry = self.send_relay_request(state, scheduler, relayed_ids) || lacks_entry;
+        if ids.iter().any(|id| state.is_paced_claim(*id) && state.table.entries()[id].flight_count > 1) {
+            state.record_hold(scheduler);
+        }
         // An idle machine that answers only over Noise shows that silence by datagram need not be an overload.
         let has_stream_peer = state.table.has_fallback_answer()
             && state
@@ -228,6 +231,7 @@ impl Relays {
             let is_idle = machine.answered_at.is_some() && !machine.is_busy;
             let priority = match if is_relayable { self.get_stage(id) } else { Stage::Omitted } {
                 _ if is_unreachable || (is_direct && state.table.prefers_stream(entry)) => Priority::Timed,
+                _ if is_direct && state.is_paced_claim(id) => Priority::Normal,
                 Stage::Omitted if has_quorum => Priority::Timed,
                 Stage::Failed if has_quorum && !may_be_loaded => Priority::Timed,
                 Stage::Pending if !is_direct => return None,
