@@ -19,7 +19,7 @@ mod tests;
 mod update_timer;
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{Arc, atomic::AtomicBool},
     time::Instant,
 };
@@ -110,6 +110,23 @@ fn clone_block_prefix<'a>(slots: impl Iterator<Item = Option<&'a Transaction>>) 
         byte_count <= MAXIMUM_PAYLOAD_BYTES
     }));
     (prefix.len(), prefix.into_iter().flatten().cloned().collect())
+}
+
+/// Returns those of `ids` that `view` holds, and the first error of a search. A successful search hashes a whole block, so
+/// each match also settles the other ids in its block.
+fn find_confirmed_ids(view: &dyn ChainView, ids: &[Hash]) -> (HashSet<Hash>, Result<(), ReadError>) {
+    let (mut pending_ids, mut confirmed_ids) = (HashSet::<&Hash>::from_iter(ids), HashSet::new());
+    let search_id = |id| {
+        if pending_ids.contains(id)
+            && let Some(height) = view.find_transaction(id)?
+        {
+            let block_ids = view.read_transactions(height)?.into_iter().map(|item| item.compute_id());
+            confirmed_ids.extend(block_ids.filter(|id| pending_ids.remove(id)));
+        }
+        Ok(())
+    };
+    let first_error = ids.iter().map(search_id).filter_map(Result::err).reduce(|first, _| first);
+    (confirmed_ids, first_error.map_or(Ok(()), Err))
 }
 
 impl TransactionPool {
@@ -238,12 +255,11 @@ impl TransactionPool {
     pub fn remove_confirmed(&self, view: &dyn ChainView) -> Result<(), ReadError> {
         self.begin_epoch();
         let ids = self.state.lock().queues.list_ids();
-        for id in ids {
-            if view.find_transaction(&id)?.is_some() {
-                self.remove_ids(vec![id]);
-            }
+        let (confirmed_ids, result) = find_confirmed_ids(view, &ids);
+        for batch in Vec::from_iter(confirmed_ids).chunks(MAXIMUM_TRANSACTION_COUNT) {
+            self.remove_ids(batch.to_vec());
         }
-        Ok(())
+        result
     }
 
     fn begin_epoch(&self) {

@@ -7,8 +7,8 @@ use superblock_store::StoreError;
 use superblock_wire::FileError;
 
 use super::{
-    Origin, RankClass, SubmitError, TransactionPool, format::PoolDirectory, queues::count_entry_bytes,
-    reservation::FileReservation,
+    Origin, RankClass, SubmitError, TransactionPool, find_confirmed_ids, format::PoolDirectory,
+    queues::count_entry_bytes, reservation::FileReservation,
 };
 
 const FILE_EXTENSION: &str = ".overflow";
@@ -16,6 +16,9 @@ const FILE_EXTENSION: &str = ".overflow";
 const BATCH_BYTES: usize = 1 << 20;
 /// With [`BATCH_BYTES`], a limit of 1 GiB. Further transactions are evicted.
 const MAXIMUM_FILE_COUNT: usize = 1024;
+/// The pool space of the transactions that one search of the chain covers. Miners order the same transactions
+/// differently, so a small batch would read each block many times.
+const SEARCH_BATCH_BYTES: usize = 8 << 20;
 
 /// The sequence number and the transaction count of a file, which form its name.
 type FileKey = (u64, usize);
@@ -31,11 +34,18 @@ fn parse_file_name(name: &str) -> Option<FileKey> {
 
 /// Divides `transactions` into the contents of files.
 pub(super) fn split_batches(
+    transactions: impl Iterator<Item = Transaction>,
+) -> impl Iterator<Item = Vec<Transaction>> {
+    split_by_size(transactions, BATCH_BYTES)
+}
+
+fn split_by_size(
     mut transactions: impl Iterator<Item = Transaction>,
+    byte_limit: usize,
 ) -> impl Iterator<Item = Vec<Transaction>> {
     std::iter::from_fn(move || {
         let (mut batch, mut byte_count) = (Vec::new(), 0);
-        while byte_count < BATCH_BYTES
+        while byte_count < byte_limit
             && let Some(transaction) = transactions.next()
         {
             byte_count += count_entry_bytes(&transaction);
@@ -154,7 +164,13 @@ impl TransactionPool {
         load_view: impl Fn() -> Arc<dyn ChainView>,
     ) {
         let (origin, class) = (Origin::Recovered, RankClass::default());
-        self.spill_transactions(transactions.into_iter().filter(|transaction| {
+        let unconfirmed = split_by_size(transactions.into_iter(), SEARCH_BATCH_BYTES).flat_map(|batch| {
+            let ids = Vec::from_iter(batch.iter().map(Transaction::compute_id));
+            // The insertion repeats a search that has failed.
+            let (confirmed_ids, _) = find_confirmed_ids(&*load_view(), &ids);
+            batch.into_iter().zip(ids).filter(move |(_, id)| !confirmed_ids.contains(id)).map(|pair| pair.0)
+        });
+        self.spill_transactions(unconfirmed.filter(|transaction| {
             let result = match self.insert(transaction.clone(), origin, class, &load_view) {
                 Err(SubmitError::Read(_)) => self.change_state(|state| {
                     let id = transaction.compute_id();

@@ -2,9 +2,13 @@ use std::{
     collections::{BTreeMap, HashSet},
     net::IpAddr,
     ops::Range,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use superblock_chain::{Consensus, MemoryChain, Parameters, payload::MAXIMUM_TRANSACTION_BYTES};
+use superblock_chain::{
+    BlockRecord, Consensus, MemoryChain, Parameters, history::NodePosition,
+    payload::MAXIMUM_TRANSACTION_BYTES,
+};
 use superblock_store::DirectoryLock;
 use superblock_wire::PublicKey;
 
@@ -580,4 +584,66 @@ fn pool_is_saved_although_its_reserved_file_was_removed() {
     file.save_pool(&fixture.pool).unwrap();
     file.restore_pool(&restored.pool).unwrap();
     assert!(restored.pool.contains(&id));
+}
+
+/// Counts the operations that read a whole block from a store.
+struct CountingView {
+    chain: MemoryChain,
+    read_count: AtomicUsize,
+}
+
+impl ChainView for CountingView {
+    fn consensus(&self) -> &Consensus {
+        self.chain.consensus()
+    }
+
+    fn tip_height(&self) -> u64 {
+        self.chain.tip_height()
+    }
+
+    fn read_record(&self, height: u64) -> Result<BlockRecord, ReadError> {
+        self.chain.read_record(height)
+    }
+
+    fn read_history_node(&self, position: NodePosition) -> Result<Hash, ReadError> {
+        self.chain.read_history_node(position)
+    }
+
+    fn read_transactions(&self, height: u64) -> Result<Vec<Transaction>, ReadError> {
+        self.read_count.fetch_add(1, Relaxed);
+        self.chain.read_transactions(height)
+    }
+
+    fn find_transaction(&self, id: &Hash) -> Result<Option<u64>, ReadError> {
+        let height = self.chain.find_transaction(id)?;
+        self.read_count.fetch_add(height.is_some().into(), Relaxed);
+        Ok(height)
+    }
+}
+
+#[test]
+fn search_for_many_confirmed_transactions_reads_each_block_at_most_twice() {
+    const BLOCK_COUNT: usize = 8;
+    let transactions = Vec::from_iter((0..2100).map(|index| create_transaction(index, 248)));
+    let mut chain = MemoryChain::new(Consensus::new(Parameters::default()).unwrap());
+    // Consecutive transactions are in different blocks, and the last 100 are in none.
+    for index in 0..BLOCK_COUNT {
+        let payload = transactions[index..2000].iter().step_by(BLOCK_COUNT).cloned().collect();
+        chain.mine_block(chain.state().tip().header.timestamp + 60, payload);
+    }
+    let view = Arc::new(CountingView { chain, read_count: AtomicUsize::new(0) });
+    let check_pool = |pool: &TransactionPool| {
+        for (index, transaction) in transactions.iter().enumerate() {
+            assert_eq!(pool.contains(&transaction.compute_id()), index >= 2000, "transaction {index}");
+        }
+        let read_count = view.read_count.swap(0, Relaxed);
+        assert!(read_count <= 2 * BLOCK_COUNT, "{read_count} reads of {BLOCK_COUNT} blocks");
+    };
+    let Fixture { pool, .. } = Fixture::new(0);
+    pool.recover_transactions(transactions.clone(), || view.clone());
+    check_pool(&pool);
+    let Fixture { pool, chain: empty_chain, .. } = Fixture::new(0);
+    pool.recover_transactions(transactions.clone(), || empty_chain.clone());
+    pool.remove_confirmed(&*view).unwrap();
+    check_pool(&pool);
 }
