@@ -11,18 +11,29 @@ use crate::{
     space::SpaceReservation,
 };
 
+/// A writer holds its segment's transactions in memory. Repairs run beside each other and beside a catch-up, so they
+/// write smaller segments, which merges can join later.
+const REPAIR_TRANSACTION_BYTES: u64 = 16 << 20;
+
 /// New segments that no log names yet. Dropping it removes their files.
 pub(crate) struct Sealer {
     context: Arc<Context>,
     segments: Vec<Segment>,
     writer: Option<SegmentWriter>,
+    transaction_byte_limit: u64,
     /// Set if no commit depends on the segments.
     reservation: Option<SpaceReservation>,
 }
 
 impl Sealer {
     pub(crate) fn new(context: &Arc<Context>) -> Self {
-        Self { context: context.clone(), segments: Vec::new(), writer: None, reservation: None }
+        Self {
+            context: context.clone(),
+            segments: Vec::new(),
+            writer: None,
+            transaction_byte_limit: context.limits.segment_transaction_byte_count,
+            reservation: None,
+        }
     }
 
     /// Returns a sealer for the blocks of `old_segments`. A failed write fails only the sealer.
@@ -32,6 +43,10 @@ impl Sealer {
     ) -> Result<Self, StoreError> {
         let byte_count = old_segments.iter().map(|segment| segment.descriptor.get_file_length()).sum();
         let mut sealer = Self::new(context);
+        // A merge replaces at least two segments.
+        if old_segments.len() == 1 {
+            sealer.transaction_byte_limit = sealer.transaction_byte_limit.min(REPAIR_TRANSACTION_BYTES);
+        }
         sealer.reservation = Some(SpaceReservation::new(context, byte_count)?);
         Ok(sealer)
     }
@@ -50,7 +65,7 @@ impl Sealer {
         };
         writer.append_block(block)?;
         Ok(writer.block_count() >= limits.segment_block_count.min(MAXIMUM_BLOCK_COUNT)
-            || writer.count_transaction_bytes() >= limits.segment_transaction_byte_count)
+            || writer.count_transaction_bytes() >= self.transaction_byte_limit)
     }
 
     fn record_failure<T>(&self, result: Result<T, StoreError>) -> Result<T, StoreError> {

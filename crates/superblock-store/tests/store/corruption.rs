@@ -2,8 +2,8 @@
 
 use std::{fs, path::Path};
 
-use superblock_chain::{ChainView, Hash, ReadError, Transaction};
-use superblock_store::{Block, StoreError, StoreView, share_history};
+use superblock_chain::{ChainView, Hash, ReadError, Transaction, payload};
+use superblock_store::{Block, Store, StoreError, StoreView, share_history};
 
 use crate::model::{Model, build_consensus, create_directory, list_segments, open_store};
 
@@ -213,4 +213,26 @@ fn segment_and_index_that_cannot_be_opened_count_as_lost() {
     let store = open_store(&directory).unwrap();
     assert_eq!(Vec::from_iter(store.view().list_damage().iter().map(|defect| defect.first_height)), [17]);
     model.assert_matches(&store.repair_segment(17, model.list_peer_blocks(17)).unwrap());
+}
+
+#[test]
+fn repair_writes_segments_of_at_most_16_mib_of_transactions() {
+    let (directory, consensus) = (tempfile::tempdir().unwrap(), build_consensus());
+    let store = Store::open(&directory, &consensus).unwrap();
+    let mut state = store.view().load_parent_state(1).unwrap();
+    let blocks = Vec::from_iter((0..160).map(|height| {
+        let transactions = Vec::from_iter((0..16).map(|index| Transaction([height, index].repeat(8192))));
+        let timestamp = state.tip().header.timestamp + 60;
+        Block { connected: state.mine_block(timestamp, payload::compute_root(&transactions)), transactions }
+    }));
+    let heights = store.commit(0, blocks.clone()).unwrap().find_segment_heights(100).unwrap();
+    assert!(heights.end - heights.start >= 160, "{heights:?}");
+    let view = store.rewrite_segment(100).unwrap();
+    for block in &blocks {
+        let heights = view.find_segment_heights(block.connected.record.header.height).unwrap();
+        assert!(heights.end - heights.start <= 65, "{heights:?}");
+        assert_eq!(view.read_transactions(block.connected.record.header.height).unwrap(), block.transactions);
+    }
+    drop(store);
+    assert_eq!(Store::open(&directory, &consensus).unwrap().view().get_tip(), view.get_tip());
 }
