@@ -15,6 +15,7 @@ use superblock_wire::{
     datagram::{Cookie, CookieFields, CookieKey, CookieKind, DatagramRequest, RequestFlags},
 };
 use tokio::{
+    runtime::Handle,
     sync::Notify,
     time::{sleep_until, timeout},
 };
@@ -62,7 +63,7 @@ impl Admission {
                 queue_delays: Default::default(),
                 has_traffic: false,
                 update_time: None,
-                usage_reader: UsageReader::open(),
+                usage_reader: None,
                 listener: None,
             }),
             first_traffic: Notify::new(),
@@ -72,6 +73,11 @@ impl Admission {
             start_time: Instant::now(),
             metrics,
         })
+    }
+
+    /// Lets the gate measure the usage of the server, whose threads `runtime` has.
+    pub fn set_runtime(&self, runtime: &Handle) {
+        self.state.lock().usage_reader = UsageReader::open(runtime.metrics());
     }
 
     /// Lets the gate shorten the backlog of `listener`.

@@ -165,6 +165,7 @@ fn start_server(server: Arc<Server>, sockets: ServerSockets) -> std::io::Result<
         .max_blocking_threads(DISK_THREADS_PER_CORE * core_count)
         .thread_name("proof-server");
     let runtime = NestedRuntime::start(builder)?;
+    server.admission.set_runtime(&runtime.handle);
     let (mut tasks, workers) = {
         let _context = runtime.handle.enter();
         spawn_tasks(&server, sockets, table.clone(), core_count)?
