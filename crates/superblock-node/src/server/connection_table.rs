@@ -19,6 +19,8 @@ use crate::descriptors::fit_reserved_count;
 
 /// The evicted connections that may still be open.
 const CLOSING_LIMIT: usize = 64;
+/// The connections of the public listener. The buffers of HTTP and WebSocket take up to 22 KiB each, six times as much as TCP's.
+const PUBLIC_CONNECTION_LIMIT: usize = 8192;
 
 /// Returns the IPv4 address or the IPv6 /48 prefix: the most that one subscriber usually controls.
 pub(super) fn get_source(address: SocketAddr) -> IpAddr {
@@ -33,6 +35,7 @@ type Sequence = u64;
 
 struct Entry {
     source: IpAddr,
+    is_public: bool,
     /// Dropping this ends the connection's task.
     _eviction: oneshot::Sender<()>,
 }
@@ -73,6 +76,7 @@ struct State {
     next_sequence: Sequence,
     entries: HashMap<Sequence, Entry>,
     connections: Usage,
+    public_connections: Usage,
     unsent_bytes: Usage,
 }
 
@@ -80,6 +84,9 @@ impl State {
     fn insert(&mut self, entry: Entry) -> Sequence {
         self.next_sequence += 1;
         self.connections.set_amount(entry.source, self.next_sequence, 1);
+        if entry.is_public {
+            self.public_connections.set_amount(entry.source, self.next_sequence, 1);
+        }
         self.entries.insert(self.next_sequence, entry);
         self.next_sequence
     }
@@ -87,6 +94,9 @@ impl State {
     fn remove(&mut self, sequence: Sequence) -> Option<Entry> {
         let entry = self.entries.remove(&sequence)?;
         self.connections.set_amount(entry.source, sequence, 0);
+        if entry.is_public {
+            self.public_connections.set_amount(entry.source, sequence, 0);
+        }
         self.unsent_bytes.set_amount(entry.source, sequence, 0);
         Some(entry)
     }
@@ -164,7 +174,7 @@ impl ConnectionTable {
         if let Some(victim) = state.connections.find_victim(1, table.connection_limit) {
             table.evict(&mut state, victim);
         }
-        let sequence = state.insert(Entry { source, _eviction: eviction_sender });
+        let sequence = state.insert(Entry { source, is_public: false, _eviction: eviction_sender });
         table.metrics.accepted_count.inc();
         table.metrics.open_count.inc();
         (ConnectionSlot { table: table.clone(), sequence, address, descriptor: None }, eviction)
@@ -189,6 +199,16 @@ pub(crate) struct ConnectionSlot {
 impl ConnectionSlot {
     pub(super) fn remote_address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Counts this new connection toward [`PUBLIC_CONNECTION_LIMIT`].
+    pub(super) fn mark_public(&mut self) {
+        let mut state = self.table.state.lock();
+        let Some(entry) = state.remove(self.sequence) else { return };
+        if let Some(victim) = state.public_connections.find_victim(1, PUBLIC_CONNECTION_LIMIT) {
+            self.table.evict(&mut state, victim);
+        }
+        self.sequence = state.insert(Entry { is_public: true, ..entry });
     }
 
     /// Counts this connection toward the source of `address`, which a trusted proxy has named.
@@ -267,6 +287,19 @@ mod tests {
         }
         let evicted = list_evicted(&mut connections);
         assert!(evicted.len() > 1700 && !evicted.contains(&0));
+    }
+
+    #[test]
+    fn public_connections_beyond_their_limit_evict_only_public_ones_of_the_largest_source() {
+        let table = ConnectionTable::new(2 * PUBLIC_CONNECTION_LIMIT, 0, TableMetrics::default());
+        let mut connections = insert_from(&table, [1, 2].into_iter().chain([1; PUBLIC_CONNECTION_LIMIT + 1]));
+        for (slot, _) in &mut connections[1..] {
+            slot.mark_public();
+            slot.record_activity(0);
+        }
+        assert_eq!(list_evicted(&mut connections), [2, 3]);
+        connections.clear();
+        assert_eq!(table.0.state.lock().public_connections.total, 0);
     }
 
     #[test]

@@ -4,8 +4,11 @@
 
 use std::{
     convert::Infallible,
+    io,
     net::{IpAddr, SocketAddr},
+    pin::Pin,
     sync::{Arc, OnceLock},
+    task::{Context, Poll, ready},
 };
 
 use futures_util::FutureExt;
@@ -15,7 +18,12 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use ipnet::IpNet;
-use tokio::{net::TcpStream, sync::oneshot, time::timeout};
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    net::{TcpStream, tcp::OwnedReadHalf},
+    sync::oneshot,
+    time::timeout,
+};
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 
 use super::{
@@ -26,8 +34,35 @@ use super::{
 };
 use crate::http::describe_readiness;
 
-/// The size limit of a request's headers.
-const MAXIMUM_HEADER_BYTES: usize = 8 << 10;
+/// The size limit of a request's headers. Browsers add the site's cookies, and common proxies forward up to 64 KiB.
+const MAXIMUM_HEADER_BYTES: usize = 72 << 10;
+/// A longer request counts toward the table's limit on buffered bytes.
+const USUAL_HEADER_BYTES: usize = 4 << 10;
+
+/// Records the bytes of an unfinished request in the connection table.
+struct HeaderReader<'a> {
+    reader: OwnedReadHalf,
+    slot: &'a mut ConnectionSlot,
+    byte_count: usize,
+}
+
+impl AsyncRead for HeaderReader<'_> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let old_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.reader).poll_read(context, buffer))?;
+        let Self { slot, byte_count, .. } = &mut *self;
+        *byte_count += buffer.filled().len() - old_length;
+        if *byte_count > USUAL_HEADER_BYTES {
+            // The parser's buffer grows by doubling.
+            slot.record_activity(2 * *byte_count);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
 
 fn is_trusted(address: IpAddr, trusted_proxies: &[IpNet]) -> bool {
     trusted_proxies.iter().any(|network| network.contains(&address.to_canonical()))
@@ -68,30 +103,38 @@ fn build_response(server: &Server, request: &Request<Incoming>) -> Response<Stri
     response.header(header::CONTENT_TYPE, "text/plain").body(text + "\n").expect("the headers are valid")
 }
 
-/// Answers one request. After an upgrade, returns the stream and the client's address.
+/// Answers one request. After an upgrade, returns the stream, and `slot` with the client's address.
 async fn answer_request(
     server: Arc<Server>,
     trusted_proxies: Arc<[IpNet]>,
     stream: TcpStream,
-    remote_ip: IpAddr,
-) -> Option<(MessageStream, IpAddr)> {
-    let client_ip = OnceLock::new();
+    mut slot: ConnectionSlot,
+) -> Option<(MessageStream, ConnectionSlot)> {
+    let (remote_address, client_ip) = (slot.remote_address(), OnceLock::new());
     let service = service_fn(|request| {
         let response = build_response(&server, &request);
         if response.status() == StatusCode::SWITCHING_PROTOCOLS {
-            client_ip.get_or_init(|| find_client_ip(remote_ip, request.headers(), &trusted_proxies));
+            client_ip
+                .get_or_init(|| find_client_ip(remote_address.ip(), request.headers(), &trusted_proxies));
         }
         std::future::ready(Ok::<_, Infallible>(response))
     });
+    let (reader, writer) = stream.into_split();
+    let stream = tokio::io::join(HeaderReader { reader, slot: &mut slot, byte_count: 0 }, writer);
     let exchange = http1::Builder::new()
         .max_buf_size(MAXIMUM_HEADER_BYTES)
         .max_header_size(MAXIMUM_HEADER_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .without_shutdown();
-    let refusal = match timeout(server.limits.upgrade_timeout, exchange).await {
+    let result = timeout(server.limits.upgrade_timeout, exchange).await;
+    let refusal = match result {
+        // The stream would keep such a buffer. A client sends at most a short message before the response.
+        Ok(Ok(parts)) if parts.read_buf.len() > USUAL_HEADER_BYTES => Refusal::Invalid,
         Ok(Ok(parts)) => {
-            let client_ip = *client_ip.get()?;
-            return Some((open_stream(parts.io.into_inner(), parts.read_buf.to_vec()).await, client_ip));
+            let received_bytes = parts.read_buf.to_vec();
+            let (HeaderReader { reader, .. }, writer) = parts.io.into_inner().into_inner();
+            slot.set_remote_address(SocketAddr::new(*client_ip.get()?, remote_address.port()));
+            return Some((open_stream(reader, writer, received_bytes).await, slot));
         }
         Ok(Err(error)) if error.is_parse() => Refusal::Invalid,
         Ok(Err(_)) => return None,
@@ -108,9 +151,10 @@ pub(super) async fn serve(
     stream: TcpStream,
     mut slot: ConnectionSlot,
 ) {
+    slot.mark_public();
     let (remote_address, (sender, receiver)) = (slot.remote_address(), oneshot::channel());
     let is_proxy = is_trusted(remote_address.ip(), &trusted_proxies);
-    let answer = answer_request(server.clone(), trusted_proxies, stream, remote_address.ip());
+    let answer = answer_request(server.clone(), trusted_proxies, stream, slot);
     // Boxed, so that an open WebSocket does not keep its memory.
     let answer = Box::pin(answer.map(|upgrade| drop(sender.send(upgrade))));
     // In the scheduler, all wallets of a proxy would have the share of one source.
@@ -119,8 +163,7 @@ pub(super) async fn serve(
     } else if !server.scheduler.run_connection(get_source(remote_address), |_| answer).await {
         return server.metrics.record_refusal(Refusal::Overload);
     }
-    let Ok(Some((stream, client_ip))) = receiver.await else { return };
-    slot.set_remote_address(SocketAddr::new(client_ip, remote_address.port()));
+    let Ok(Some((stream, slot))) = receiver.await else { return };
     connection::serve(server, stream, slot).await;
 }
 

@@ -9,10 +9,7 @@ use std::{
 use superblock_net::websocket;
 use tokio::{
     io::{AsyncRead, Join, ReadBuf},
-    net::{
-        TcpStream,
-        tcp::{OwnedReadHalf, OwnedWriteHalf},
-    },
+    net::tcp::{OwnedReadHalf, OwnedWriteHalf},
 };
 
 use super::connection::ClientStream;
@@ -46,9 +43,12 @@ pub(super) type MessageStream = websocket::MessageStream<Join<YieldingReader, Ow
 
 impl ClientStream for MessageStream {}
 
-/// Continues `stream` after its upgrade. `received_bytes` have followed the HTTP request.
-pub(super) async fn open_stream(stream: TcpStream, received_bytes: Vec<u8>) -> MessageStream {
-    let (reader, writer) = stream.into_split();
+/// Continues a connection after its upgrade. `received_bytes` have followed the HTTP request.
+pub(super) async fn open_stream(
+    reader: OwnedReadHalf,
+    writer: OwnedWriteHalf,
+    received_bytes: Vec<u8>,
+) -> MessageStream {
     let stream = tokio::io::join(YieldingReader { reader, has_read: false }, writer);
     websocket::accept_websocket(stream, received_bytes, READ_BUFFER_BYTES).await
 }

@@ -161,7 +161,7 @@ async fn excess_headers_large_or_text_messages_and_peers_end_a_connection() {
     let limits =
         ServerLimits { idle_timeout: long_timeout, upgrade_timeout: long_timeout, ..create_limits() };
     let (mut node, address) = start_node(limits, &[]);
-    exchange_text(address, &format!("GET /live HTTP/1.1\r\nCookie: {}", "a".repeat(9000))).await;
+    exchange_text(address, &format!("GET /live HTTP/1.1\r\nCookie: {}", "a".repeat(73 << 10))).await;
     node.wait_for_refusals("invalid", 1).await;
     // The header of a binary frame with 4,097 bytes, and an empty text frame.
     for frame in [&[0x82, 0xfe, 0x10, 0x01, 0, 0, 0, 0][..], &[0x81, 0x80, 0, 0, 0, 0]] {
@@ -229,4 +229,28 @@ async fn admission_uses_the_forwarded_address_only_from_a_trusted_proxy() {
         let response: Response = decode(&message).unwrap();
         assert_eq!(matches!(response, Response::Wait(_)), is_deferred, "{trusted_proxy}: {response:?}");
     }
+}
+
+#[tokio::test]
+async fn a_request_with_64_kib_of_cookies_opens_a_websocket() {
+    let (node, address) = start_node(create_limits(), &[]);
+    let mut request = "ws://entry.example/superblock".into_client_request().unwrap();
+    request.headers_mut().insert("cookie", "a".repeat(64 << 10).parse().unwrap());
+    let (socket, _) = client_async(request, TcpStream::connect(address).await.unwrap()).await.unwrap();
+    check_proof_and_send(&node, socket, MAXIMUM_WEBSOCKET_MESSAGE_BYTES).await;
+}
+
+#[tokio::test]
+async fn long_unfinished_requests_share_the_limit_on_buffered_bytes() {
+    let limits = ServerLimits { unsent_byte_count: 100_000, upgrade_timeout: 2 * TIMEOUT, ..create_limits() };
+    let ((node, address), mut streams) = (start_node(limits, &[]), Vec::new());
+    for _ in 0..2 {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream
+            .write_all(format!("GET / HTTP/1.1\r\nCookie: {}", "a".repeat(40_000)).as_bytes())
+            .await
+            .unwrap();
+        streams.push(stream);
+    }
+    node.wait_for_refusals("evicted", 1).await;
 }
