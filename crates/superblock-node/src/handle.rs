@@ -199,8 +199,10 @@ impl NodeHandle {
             Origin::Local => self.0.pool.insert_durably(transaction, load_view),
             _ => self.0.pool.insert(transaction, origin, RankClass::default(), load_view),
         };
-        if matches!((&result, origin), (Err(SubmitError::PoolFull { .. }), Origin::Local | Origin::Wallet(_)))
-        {
+        if matches!(
+            (&result, origin),
+            (Err(SubmitError::PoolFull { .. } | SubmitError::Save(_)), Origin::Local | Origin::Wallet(_))
+        ) {
             self.0.metrics.pool_refusal_count.inc();
         }
         result

@@ -241,7 +241,7 @@ pub(super) async fn post_transaction(
         Ok(id) => Ok(Json(QueuedTransaction { id })),
         Err(SubmitError::Invalid(error)) => Err(ApiError::new(StatusCode::BAD_REQUEST, error)),
         Err(SubmitError::Read(error)) => Err(report_read_error(&state.node, &error)),
-        Err(error @ SubmitError::PoolFull { .. }) => {
+        Err(error @ (SubmitError::PoolFull { .. } | SubmitError::Save(_))) => {
             Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error))
         }
     }

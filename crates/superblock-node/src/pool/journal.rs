@@ -87,7 +87,7 @@ impl Journal {
         &mut self,
         file: &File,
         mut transactions: Vec<Transaction>,
-        confirm_batch: impl FnOnce() -> bool,
+        confirm_batch: impl FnOnce() -> io::Result<bool>,
     ) -> io::Result<()> {
         let mut ids = Vec::new();
         transactions.retain(|transaction| {
@@ -95,16 +95,20 @@ impl Journal {
             (!self.id_set.contains(&id)).then(|| ids.push(id)).is_some()
         });
         let bytes = if ids.is_empty() { Vec::new() } else { encode_batch(&transactions) };
-        let result = file.write_all_at(&bytes, self.length);
-        if result.is_ok() && confirm_batch() {
+        let result = file.write_all_at(&bytes, self.length).and_then(|()| {
+            // After a failed flush the file's contents are unknown.
+            confirm_batch().inspect_err(|_| self.file = None)
+        });
+        if matches!(result, Ok(true)) {
             self.length += bytes.len() as u64;
             self.id_set.extend(&ids);
             self.ids.extend(ids);
         } else {
-            // Otherwise the next batch overwrites it.
-            file.set_len(self.length).ok();
+            if file.set_len(self.length).and_then(|()| file.sync_data()).is_err() {
+                self.file = None;
+            }
         }
-        result
+        result.map(drop)
     }
 
     pub fn remove_file(self) {
@@ -120,29 +124,33 @@ impl TransactionPool {
         transaction: Transaction,
         load_view: impl Fn() -> Arc<dyn ChainView>,
     ) -> Result<Hash, SubmitError> {
+        self.insert_after_flush(transaction, load_view, File::sync_data)
+    }
+
+    pub(super) fn insert_after_flush(
+        &self,
+        transaction: Transaction,
+        load_view: impl Fn() -> Arc<dyn ChainView>,
+        flush_file: impl FnOnce(&File) -> io::Result<()>,
+    ) -> Result<Hash, SubmitError> {
         transaction.check_size()?;
         let insert = |transaction| self.insert(transaction, Origin::Local, RankClass::default(), &load_view);
         let mut guard = self.journal.lock();
         let Some(journal) = guard.as_mut() else { return insert(transaction) };
-        let mut result = Err(SubmitError::PoolFull { byte_limit: journal.length as usize });
-        // The write comes first, so that a transaction that the disk refuses is not mined.
-        let write_result = journal.open_file(self).and_then(|file| {
+        let mut result = Ok(transaction.compute_id());
+        // The write and the flush come first, so that a transaction that the disk refuses is not mined.
+        let save_result = journal.open_file(self).and_then(|file| {
             journal.append_batch(&file, vec![transaction.clone()], || {
+                flush_file(&file)?;
                 result = insert(transaction);
-                result.as_ref().is_ok_and(|id| self.state.lock().queues.find_key(id).is_some())
-            })?;
-            Ok(file)
+                Ok(result.as_ref().is_ok_and(|id| self.state.lock().queues.find_key(id).is_some()))
+            })
         });
-        // Concurrent flushes share one write of the disk.
-        drop(guard);
-        let flush_file = |file: Arc<File>| if result.is_ok() { self.flush_journal(&file) } else { Ok(()) };
-        write_result.and_then(flush_file).map_or_else(
-            |error| {
-                tracing::warn!(file = FILE_NAME, %error, "refused a transaction that cannot be saved");
-                Err(SubmitError::PoolFull { byte_limit: self.state.lock().queues.count_bytes() })
-            },
-            |()| result,
-        )
+        if let Err(error) = save_result {
+            tracing::warn!(file = FILE_NAME, %error, "refused a transaction that cannot be saved");
+            return Err(SubmitError::Save(error.to_string()));
+        }
+        result
     }
 
     /// After a failure the file's contents are unknown, so the next append replaces it.
@@ -167,7 +175,7 @@ impl TransactionPool {
         let write_result = journal.open_file(self).and_then(|file| {
             journal.recovery_count += 1;
             split_batches(transactions.into_iter())
-                .try_for_each(|batch| journal.append_batch(&file, batch, || true))?;
+                .try_for_each(|batch| journal.append_batch(&file, batch, || Ok(true)))?;
             Ok(file)
         });
         drop(guard);

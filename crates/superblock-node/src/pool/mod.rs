@@ -55,12 +55,15 @@ pub enum SubmitError {
     /// The transaction is empty or too large.
     #[error(transparent)]
     Invalid(#[from] ValidationError),
-    /// The sender has used its whole share of a full pool, or the node cannot save the transaction.
+    /// The sender has used its whole share of a full pool, or the disk has no space to save the pool.
     #[error("the transaction pool has reached its limit of {byte_limit} bytes; retry after the next block")]
     PoolFull {
         /// The space for transactions of this origin.
         byte_limit: usize,
     },
+    /// The disk refused a local transaction, for the given cause.
+    #[error("cannot save the transaction in pool.journal: {0}")]
+    Save(String),
     /// The chain could not be searched for the transaction.
     #[error(transparent)]
     Read(#[from] ReadError),

@@ -486,6 +486,22 @@ fn journal_keeps_each_pending_local_transaction_and_stays_short() {
 }
 
 #[test]
+fn transaction_whose_flush_fails_is_neither_queued_nor_restored() {
+    let directory = TestDirectory::new();
+    let Fixture { pool, chain, .. } = restart_pool(&directory);
+    let transactions = [0, 1, 2].map(|index| create_transaction(index, 256));
+    let list_pooled =
+        |pool: &TransactionPool| transactions.each_ref().map(|item| pool.contains(&item.compute_id()));
+    pool.insert_durably(transactions[0].clone(), || chain.clone()).unwrap();
+    let fail_flush = |_: &_| Err(std::io::Error::other("EIO"));
+    let result = pool.insert_after_flush(transactions[1].clone(), || chain.clone(), fail_flush);
+    assert_eq!(result, Err(SubmitError::Save("EIO".to_owned())));
+    assert_eq!(list_pooled(&restart_pool(&directory).pool), [true, false, false]);
+    pool.insert_durably(transactions[2].clone(), || chain.clone()).unwrap();
+    assert_eq!([&pool, &restart_pool(&directory).pool].map(list_pooled), [[true, false, true]; 2]);
+}
+
+#[test]
 fn journal_has_no_refused_transaction_and_survives_an_incomplete_write() {
     let directory = TestDirectory::new();
     let Fixture { pool, chain, .. } = restart_pool(&directory);

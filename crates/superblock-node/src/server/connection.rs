@@ -310,7 +310,7 @@ impl Session<'_> {
         match self.server.node.queue_transaction(transaction, Origin::Wallet(source)) {
             Ok(id) => Ok(Ok(id)),
             Err(SubmitError::Invalid(_)) => Ok(Err(size_refusal)),
-            Err(SubmitError::PoolFull { .. }) => Ok(Err(SendRefusal::PoolFull)),
+            Err(SubmitError::PoolFull { .. } | SubmitError::Save(_)) => Ok(Err(SendRefusal::PoolFull)),
             Err(SubmitError::Read(error)) => Err(RespondError::Read(error).into()),
         }
     }

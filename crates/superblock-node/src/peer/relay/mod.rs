@@ -235,7 +235,7 @@ fn insert_transaction(
     class: RankClass,
 ) -> Result<(), SubmitError> {
     match handle.pool().insert(transaction, origin, class, || handle.load_snapshot().view().clone()) {
-        Ok(_) | Err(SubmitError::PoolFull { .. }) => Ok(()),
+        Ok(_) | Err(SubmitError::PoolFull { .. } | SubmitError::Save(_)) => Ok(()),
         Err(error) => Err(error),
     }
 }
