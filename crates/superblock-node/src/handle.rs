@@ -83,6 +83,8 @@ struct SharedState {
     progress: ChainProgress,
     seeds: watch::Sender<Vec<PeerAddress>>,
     trusted_tip: Mutex<Option<Hash>>,
+    /// A value of `trusted_tip` that may be from before a restore, until the setting changes.
+    ignored_tip: Mutex<Option<Hash>>,
     seed_reports: Mutex<SeedReports>,
     known_tips: Mutex<KnownTips>,
     lost_peers: Mutex<LostPeers>,
@@ -121,6 +123,7 @@ impl NodeHandle {
             progress: ChainProgress::default(),
             seeds: watch::Sender::default(),
             trusted_tip: Mutex::default(),
+            ignored_tip: Mutex::default(),
             seed_reports: Mutex::default(),
             known_tips: Mutex::new(KnownTips::new(rand::random())),
             lost_peers: Mutex::default(),
@@ -296,9 +299,16 @@ impl NodeHandle {
     }
 
     /// Lets the node mine on the block with `hash` and vouch for it, although that is old and most known peers do not answer.
+    /// The `hash` that was set at the first start after a restore counts only after a call with another value.
     pub fn set_trusted_tip(&self, hash: Option<Hash>) {
-        *self.0.trusted_tip.lock() = hash;
+        let mut ignored_tip = self.0.ignored_tip.lock();
+        *ignored_tip = ignored_tip.filter(|_| *ignored_tip == hash);
+        *self.0.trusted_tip.lock() = hash.filter(|_| ignored_tip.is_none());
         self.0.progress.request_decision();
+    }
+
+    pub(crate) fn ignore_trusted_tip(&self, hash: Option<Hash>) {
+        *self.0.ignored_tip.lock() = hash;
     }
 
     pub(crate) fn get_trusted_tip(&self) -> Option<Hash> {

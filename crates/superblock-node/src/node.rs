@@ -20,7 +20,7 @@ use crate::{
     peer_list::exchange_lists,
     pool::PoolFile,
     proof_cache::find_previous_network,
-    readiness::run_watchdog,
+    readiness::{run_watchdog, update_restore_marker},
     server,
     server::{ServerMetrics, ServerSockets},
     sync::{SyncContext, maintain_store, record_kept_work, run_downloads},
@@ -103,9 +103,12 @@ impl Node {
         if let Some(hash) = find_previous_network(data_directory.path(), &config.network.consensus) {
             PoolFile::new(data_directory.clone(), hash).name_network().map_err(NodeError::RestorePool)?;
         }
+        let ignored_tip =
+            update_restore_marker(&data_directory, &store.view(), &config).map_err(NodeError::Open)?;
         let (chain, inbox) = ChainService::start(store, data_directory.clone(), failure_sender);
         chain.handle.clock().set_offset(config.clock_offset_seconds);
         chain.handle.set_draining(config.is_draining);
+        chain.handle.ignore_trusted_tip(ignored_tip);
         chain.handle.set_trusted_tip(config.trusted_tip);
         let pool_file = PoolFile::new(data_directory.clone(), genesis_hash);
         pool_file.restore_pool(chain.handle.pool()).map_err(NodeError::RestorePool)?;

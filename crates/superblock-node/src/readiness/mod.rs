@@ -13,6 +13,7 @@ mod monitor;
 mod polls;
 mod problems;
 mod progress;
+mod restore_marker;
 mod seed_reports;
 mod timer;
 mod watchdog;
@@ -23,11 +24,12 @@ pub(crate) use self::{
     monitor::{ReadinessMonitor, record_announcement},
     problems::ClearedProblem,
     progress::ChainProgress,
+    restore_marker::update_restore_marker,
     seed_reports::{CLOCK_TOLERANCE, ClockStatus, SeedReports, TimeSample},
     watchdog::run_watchdog,
 };
 pub use self::{
     lease::READINESS_LEASE,
-    monitor::RESTORE_MARKER_NAME,
     problems::{Problem, ProblemSet},
+    restore_marker::RESTORE_MARKER_NAME,
 };

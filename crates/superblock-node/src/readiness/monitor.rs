@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{
-    ChainEvent, ClockStatus, Problem,
+    ChainEvent, ClockStatus, Problem, RESTORE_MARKER_NAME,
     audits::ClaimAudits,
     clock_checks::{ClockChecks, MAXIMUM_TIP_LEAD},
     decision::{Observation, PeerKind, PeerObservation, ReadinessDecision, ReadinessRules},
@@ -31,8 +31,6 @@ use crate::{
     sync::SyncContext,
 };
 
-/// An empty file with this name marks a data directory that is from a backup. The node deletes it once it is ready with a recent tip.
-pub const RESTORE_MARKER_NAME: &str = "node.restored";
 /// The least time between two decisions that the events of downloads cause.
 const EVENT_INTERVAL: Duration = Duration::from_millis(25);
 

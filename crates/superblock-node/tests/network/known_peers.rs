@@ -84,18 +84,82 @@ async fn miner_that_knows_no_peer_awaits_the_operator_although_new_nodes_follow_
     wait_until("the miner has mined", || miner.get_tip() != get_tip(&old_chain)).await;
 }
 
+fn create_listed_miner(chain: &MemoryChain, peers: &[&PeerAddress]) -> NodeSetup {
+    NodeSetup::new(chain, peers).change_config(enable_mining).change_config(|config| {
+        config.relayed_peers = vec![PeerAddress::from_key_pair(&config.key_pair, ([127, 0, 0, 1], 1).into())];
+    })
+}
+
+#[tokio::test]
+async fn miner_that_has_lost_its_chain_does_not_vote_for_the_tip_of_a_lagging_peer() {
+    let (old_chain, chain) = create_chains();
+    for (host_index, keeps_other_files) in [(6, true), (7, false)] {
+        let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, host_index).await);
+        let mut setup = create_listed_miner(&chain, &[old_peer.address(), peer.address()]);
+        let (peer_setup, miner_config) = (peer.stop().await, setup.config.miner.take());
+        // The node loses its chain as a follower, or its whole disk as a miner.
+        let mut setup = setup.start().await.stop().await;
+        for (path, _) in list_files(&setup.config.data_directory) {
+            if !keeps_other_files || path.extension().is_some_and(|name| name == "log" || name == "segment") {
+                std::fs::remove_file(path).unwrap();
+            }
+        }
+        setup.config.miner = miner_config.filter(|_| !keeps_other_files);
+        let node = setup.start().await;
+        wait_until("the node has the old chain", || node.get_tip() == get_tip(&old_chain)).await;
+        let miner = node.stop().await.change_config(enable_mining).start().await;
+        assert_awaits_peers(&miner).await;
+        let _peer = peer_setup.start().await;
+        assert_keeps_new_blocks(&miner).await;
+    }
+}
+
+#[tokio::test]
+async fn trusted_tip_from_before_a_restore_counts_only_once_it_is_set_again() {
+    let (old_chain, _) = create_chains();
+    let hash = Some(get_tip(&old_chain).hash);
+    for uses_restart in [false, true] {
+        let mut setup = NodeSetup::new(&old_chain, &[]).change_config(enable_mining);
+        setup.config.trusted_tip = hash;
+        std::fs::write(setup.config.data_directory.join(RESTORE_MARKER_NAME), []).unwrap();
+        let mut miner = setup.start().await.stop().await.start().await;
+        miner.node.handle().set_trusted_tip(hash);
+        assert_awaits_peers(&miner).await;
+        for value in [None, hash] {
+            match uses_restart {
+                true => {
+                    miner =
+                        miner.stop().await.change_config(|config| config.trusted_tip = value).start().await
+                }
+                false => miner.node.handle().set_trusted_tip(value),
+            }
+        }
+        wait_until("the miner has mined", || miner.get_tip() != get_tip(&old_chain)).await;
+    }
+}
+
+#[tokio::test]
+async fn node_returns_to_its_outbound_limit_after_it_has_dialed_many_polled_peers() {
+    let (old_chain, chain) = create_chains();
+    let seed = TestNode::start(&old_chain, &[]).await;
+    let peers = futures_util::future::join_all([(); 12].map(|()| TestNode::start(&chain, &[]))).await;
+    let setup =
+        NodeSetup::new(&old_chain, &[seed.address()]).change_config(enable_mining).change_config(|config| {
+            config.relayed_peers = peers.iter().map(|peer| peer.address().clone()).collect();
+            (config.peers.outbound_limit, config.peers.rotation_interval) = (2, 100 * TIMEOUT);
+        });
+    let miner = setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
+    wait_until("the miner has 2 outbound peers", || miner.count_outbound_peers() == 2).await;
+}
+
 #[tokio::test]
 async fn one_dead_listed_node_of_three_stops_only_a_restored_miner() {
     let (old_chain, chain) = create_chains();
     let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 5).await);
     let (peer_address, peer_setup) = (peer.address().clone(), peer.stop().await);
-    let create_setup = |other_peer: &TestNode| {
-        let setup = NodeSetup::new(&old_chain, &[other_peer.address(), &peer_address]);
-        setup.change_config(enable_mining).change_config(|config| {
-            config.relayed_peers =
-                vec![PeerAddress::from_key_pair(&config.key_pair, ([127, 0, 0, 1], 1).into())];
-        })
-    };
+    let create_setup =
+        |other_peer: &TestNode| create_listed_miner(&old_chain, &[other_peer.address(), &peer_address]);
     let miner = create_setup(&old_peer).start().await;
     wait_until("the miner has mined", || miner.get_tip() != get_tip(&old_chain)).await;
     tokio::join!(miner.stop(), old_peer.stop());

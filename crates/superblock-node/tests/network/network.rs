@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_chain::ChainView;
+use superblock_chain::{ChainView, Consensus, MemoryChain, Parameters};
 use superblock_node::MinerConfig;
 use superblock_testkit::{
     generator::get_unix_time,
@@ -104,6 +104,25 @@ async fn miner_fills_a_timestamp_gap_with_valid_blocks() {
         || validator.node.handle().load_snapshot().view().read_tip().unwrap().header.timestamp;
     wait_until("the tip is current", || read_timestamp() >= start_time).await;
     assert_eq!(validator.count_penalties(), 0);
+}
+
+#[tokio::test]
+async fn miner_keeps_its_hash_rate_after_an_outage() {
+    let start_time = get_unix_time();
+    let parameters =
+        Parameters { genesis_timestamp: start_time - 4420, block_interval: 1, ..Parameters::default() };
+    let chain = mine_branch(&MemoryChain::new(Consensus::new(parameters).unwrap()), 0, 100, 1, "trunk");
+    let difficulty = get_tip(&chain).work - chain.read_record(99).unwrap().header.work;
+    let setup = NodeSetup::new(&chain, &[]).change_config(|config| {
+        config.miner = Some(MinerConfig { block_interval: None });
+        config.trusted_tip = Some(get_tip(&chain).hash);
+    });
+    let miner = setup.start().await;
+    let read_header = || miner.node.handle().load_snapshot().view().read_tip().unwrap().header;
+    wait_until("the tip is current", || read_header().timestamp >= start_time).await;
+    // The outage divides the difficulty by 8, so one block in each interval would need twice the timeout.
+    let expected_work = read_header().work + difficulty * u128::from(TIMEOUT.as_secs()) / 4;
+    wait_until("the miner has added the work", || read_header().work >= expected_work).await;
 }
 
 #[tokio::test]
