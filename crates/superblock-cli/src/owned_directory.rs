@@ -109,8 +109,14 @@ impl OwnedDirectory {
     /// Like [`Self::open`], for a command that copies no link and reads no path that a file names. A backup that root has written
     /// into another user's directory is root's: that user can neither read its key, nor create such a file.
     pub fn open_backup(path: &Path) -> anyhow::Result<Self> {
+        // Without this protection, the user can add a hard link to any file of root's.
+        let has_protected_links =
+            fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|text| text == b"1\n");
         let is_private_to_root = |key: fs::Metadata| {
-            key.is_file() && key.uid() == 0 && key.nlink() == 1 && key.mode() & 0o077 == 0
+            key.is_file()
+                && key.uid() == 0
+                && (key.nlink() == 1 || has_protected_links)
+                && key.mode() & 0o077 == 0
         };
         match path.join(DEFAULT_KEY_FILE_NAME).symlink_metadata().is_ok_and(is_private_to_root) {
             true => Ok(Self { path: path.to_owned(), owner: None }),
@@ -135,7 +141,9 @@ impl OwnedDirectory {
         let Some((owner, file)) = &self.owner else { return job(&self.path) };
         let describe_owner = || format!("the user {}, who owns {}", owner.uid, self.path.display());
         let previous = Credentials { uid: geteuid(), gid: getegid(), groups: getgroups()? };
-        let result = owner.apply_to_process().with_context(|| format!("cannot act as {}", describe_owner()));
+        let result = owner.apply_to_process().with_context(|| {
+            format!("cannot act as {}; run as that user, or with CAP_SETUID and CAP_SETGID", describe_owner())
+        });
         let result = result.and_then(|()| {
             // A parent, such as that of Docker's volumes, can be closed to the owner.
             let descriptor_path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));

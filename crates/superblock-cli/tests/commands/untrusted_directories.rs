@@ -201,6 +201,10 @@ fn root_restores_its_backup_in_a_directory_with_another_owner_and_group() {
     workspace.run_command(BACKUP_COMMAND, 0);
     workspace.run_command("verify-store --data-directory backup", 0);
     workspace.run_command(RESTORE_COMMAND, 0);
+    // As `cp -al` does. Without this protection, the user could have made the link.
+    fs::hard_link(workspace.get_path("backup/node.key"), workspace.get_path("monday.key")).unwrap();
+    let is_protected = fs::read("/proc/sys/fs/protected_hardlinks").is_ok_and(|text| text == b"1\n");
+    workspace.run_command("verify-store --data-directory backup", if is_protected { 0 } else { 1 });
 }
 
 #[cfg(target_os = "linux")]
