@@ -15,7 +15,7 @@ use super::{
     ChainEvent, ClockStatus, Problem, RESTORE_MARKER_NAME,
     audits::ClaimAudits,
     clock_checks::{ClockChecks, MAXIMUM_TIP_LEAD},
-    decision::{Observation, PeerKind, PeerObservation, ReadinessDecision, ReadinessRules},
+    decision::{Observation, PeerKind, PeerObservation, ReadinessDecision, ReadinessRules, Stage},
     polls::PeerPolls,
     seed_reports::{MAXIMUM_LAG, SeedClaim, Votes},
     timer::Timer,
@@ -172,7 +172,11 @@ impl ReadinessMonitor {
         self.rules.seed_count = handle.lock_seed_reports().count_seeds();
         let mut stage = self.decision.find_stage(&self.rules, &state, &mut self.timer);
         self.update_audits(&snapshot, peers, &state, stage.is_none());
-        handle.lock_known_tips().record_contact(stage.is_none(), state.is_dialing, now);
+        // Without known peers, only the miner's wait remains, which must not make wallets refuse a ready peer's tip.
+        let is_caught_up = stage.is_none_or(|stage| {
+            matches!(stage, Stage::NoKnownPeers { .. }) && state.count_ready_supporters(PeerKind::Inbound) > 0
+        });
+        handle.lock_known_tips().record_contact(is_caught_up, state.is_dialing, now);
         let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
         if state.has_fault {
             self.decision.reset_conditions(&self.rules);

@@ -360,9 +360,19 @@ async fn headers_of_a_deep_fork_cross_the_link_once() {
 
 #[tokio::test(start_paused = true)]
 async fn download_of_a_fork_continues_after_each_outage_of_the_link() {
+    check_download_across_outages(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_of_a_fork_from_inbound_peers_continues_after_each_outage() {
+    check_download_across_outages(false).await;
+}
+
+async fn check_download_across_outages(is_outbound: bool) {
     let trunk = mine_blocks(&create_genesis(200), 100, 0);
     let (old_chain, chain) = (mine_blocks(&trunk, 59, 0), mine_blocks(&trunk, 60, FULL));
-    let (node, seed) = (MemoryNode::start(&old_chain, 500_000, |_| {}), MockPeer::new(&chain));
+    let (node, seed) =
+        (MemoryNode::start(&old_chain, 500_000, |_| {}), MockPeer { is_outbound, ..MockPeer::new(&chain) });
     // The blocks take 31 s.
     for _ in 0..3 {
         let peers = join_all((0..3).map(|_| node.connect(&seed))).await;

@@ -43,6 +43,15 @@ pub async fn wait_for_known_work(node: &TestNode, work: Work) -> Vec<KnownTip> {
     timeout(TIMEOUT, poll_node).await.expect("the node names a tip with that work")
 }
 
+async fn wait_for_no_known_tip(node: &TestNode) {
+    let wait_for_empty_list = async {
+        while !fetch_known_tips(node).await.is_empty() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_for_empty_list).await.expect("a node that has caught up names no tip");
+}
+
 #[tokio::test]
 async fn node_with_a_slow_clock_names_the_tip_that_it_defers() {
     let chain = create_chain(2000, 0);
@@ -113,12 +122,7 @@ async fn node_names_the_unheard_tip_until_it_has_heard_a_seed() {
         let handle = node.node.handle();
         handle.problems().report_problem(superblock_node::Problem::Draining, "drained by the test");
         handle.replace_seeds(vec![seed.address().clone()]);
-        let wait_for_empty_list = async {
-            while !fetch_known_tips(&node).await.is_empty() {
-                sleep(Duration::from_millis(20)).await;
-            }
-        };
-        timeout(TIMEOUT, wait_for_empty_list).await.expect("a drained node that has caught up names no tip");
+        wait_for_no_known_tip(&node).await;
         assert_eq!(node.get_tip(), seed.get_tip());
     }
 }
@@ -135,4 +139,16 @@ async fn ready_node_withdraws_the_tip_that_its_seed_has_not_served() {
     handle.replace_seeds(Vec::new());
     wait_until("the node is ready", || handle.load_snapshot().is_ready()).await;
     assert_eq!(fetch_known_tips(&node).await, [KnownTip { work, ancestor: None }]);
+}
+
+#[tokio::test]
+async fn miner_that_knows_no_peer_names_the_unheard_tip_only_until_a_ready_peer_shares_its_tip() {
+    let chain = create_chain(100, 100);
+    let miner_config = Some(superblock_node::MinerConfig { block_interval: Some(100 * TIMEOUT) });
+    let miner = NodeSetup::new(&chain, &[]).change_config(|config| config.miner = miner_config).start().await;
+    assert_eq!(fetch_known_tips(&miner).await, [KnownTip::UNHEARD]);
+    let follower = TestNode::start(&chain, &[miner.address()]).await;
+    follower.wait_for_chain(&chain).await;
+    wait_for_no_known_tip(&miner).await;
+    assert_eq!((miner.is_ready(), miner.get_tip()), (false, get_tip(&chain)));
 }

@@ -263,6 +263,18 @@ fn unproved_heavier_fork_ends_readiness() {
     );
 }
 
+/// Both peers download a heavier fork, which they cannot announce before they have stored it.
+#[test]
+#[should_panic(expected = "N50: ")]
+fn miner_stops_while_all_its_peers_catch_up_with_another_chain() {
+    let mut node = Simulation::new(&create_quorum(SyncStatus::Behind));
+    (node.rules.is_miner, node.state.is_ready, node.state.is_tip_recent) = (true, true, true);
+    assert!(
+        node.step(None).is_some(),
+        "N50: the miner is ready, and can overtake the chain that its peers download"
+    );
+}
+
 #[test]
 fn cheap_deep_fork_delays_a_start_for_a_bounded_time_and_ends_no_readiness() {
     for (kind, is_ready, expected_seconds) in [
