@@ -147,12 +147,20 @@ fn decode_file(bytes: &[u8]) -> Result<SavedTransactions, Box<dyn Error>> {
     };
     let ((genesis_hash, batch), mut rest) = postcard::take_from_bytes(bytes)?;
     let mut transactions = check_batch(batch)?;
-    while let Ok((batch, later_bytes)) = postcard::take_from_bytes(rest)
-        && let Ok(batch) = check_batch(batch)
-        && !batch.is_empty()
+    let mut lost_byte_count = 0;
+    while let Ok((batch, later_bytes)) = postcard::take_from_bytes::<(Hash, Vec<Transaction>)>(rest)
+        && !batch.1.is_empty()
     {
-        transactions.extend(batch);
+        match check_batch(batch) {
+            Ok(batch) => transactions.extend(batch),
+            Err(_) => lost_byte_count += rest.len() - later_bytes.len(),
+        }
         rest = later_bytes;
+    }
+    // Reserved space has only zeros.
+    lost_byte_count += rest.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
+    if lost_byte_count > 0 {
+        tracing::warn!(lost_byte_count, "skipped a damaged or incomplete part of the queued transactions");
     }
     Ok(SavedTransactions { genesis_hash: Some(genesis_hash), transactions })
 }

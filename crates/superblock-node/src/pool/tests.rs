@@ -502,6 +502,21 @@ fn transaction_whose_flush_fails_is_neither_queued_nor_restored() {
 }
 
 #[test]
+fn damaged_transaction_in_the_journal_loses_no_later_one() {
+    let directory = TestDirectory::new();
+    let Fixture { pool, chain, .. } = restart_pool(&directory);
+    for index in 0..5 {
+        pool.insert_durably(create_transaction(index, 256), || chain.clone()).unwrap();
+    }
+    let path = directory.path().join("pool.journal");
+    let mut bytes = std::fs::read(&path).unwrap();
+    let middle_index = bytes.len() / 2;
+    bytes[middle_index] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    assert_eq!(restart_pool(&directory).pool.transaction_gauge.get(), 4);
+}
+
+#[test]
 fn journal_has_no_refused_transaction_and_survives_an_incomplete_write() {
     let directory = TestDirectory::new();
     let Fixture { pool, chain, .. } = restart_pool(&directory);
