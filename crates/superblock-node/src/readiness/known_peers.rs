@@ -44,6 +44,8 @@ const RECENT_TIP_BACKOFF: Duration = Duration::from_secs(64);
 struct Answers {
     heard_keys: HashSet<PublicKey>,
     heard_voter_count: usize,
+    /// The voters that have answered with no more work than the tip, even while they were catching up.
+    reached_voters: HashSet<PublicKey>,
     /// The polled peers whose last answer had more work than the tip.
     claimants: HashMap<PublicKey, PeerObservation>,
     /// The indexes of the addresses that have not been polled in this pass.
@@ -118,6 +120,7 @@ impl KnownPeers {
     pub fn record_answer(&mut self, key: PublicKey, peer: PeerObservation, tip_work: Work) {
         let answers = &mut self.answers;
         let Some(&is_voter) = self.keys.get(&key).filter(|_| !answers.is_complete) else { return };
+        answers.reached_voters.extend((is_voter && peer.claimed_work <= tip_work).then_some(key));
         if peer.claimed_work > tip_work {
             answers.claimants.insert(key, peer);
         } else if peer.status != SyncStatus::Behind && answers.heard_keys.insert(key) {
@@ -191,6 +194,18 @@ impl KnownPeers {
                 voter_count,
             },
         })
+    }
+
+    /// Returns the status to announce in `stage`. A restored miner supports its tip at other nodes only once it has reached
+    /// every voter. It does not wait until those are heard, because two such miners would then wait for each other.
+    pub fn get_status(&self, rules: &ReadinessRules, stage: Stage) -> SyncStatus {
+        let lacks_voter = self.answers.reached_voters.len() < self.voter_count;
+        match stage {
+            Stage::UnheardPeers { .. } if rules.is_miner && self.is_restored && lacks_voter => {
+                SyncStatus::Behind
+            }
+            _ => stage.get_status(),
+        }
     }
 
     fn count_required_voters(&self, rules: &ReadinessRules) -> usize {

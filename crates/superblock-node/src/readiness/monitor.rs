@@ -177,7 +177,8 @@ impl ReadinessMonitor {
             matches!(stage, Stage::NoKnownPeers { .. }) && state.count_ready_supporters(PeerKind::Inbound) > 0
         });
         handle.lock_known_tips().record_contact(is_caught_up, state.is_dialing, now);
-        let mut status = stage.map_or(SyncStatus::Ready, |stage| stage.get_status());
+        let mut status =
+            stage.map_or(SyncStatus::Ready, |stage| self.decision.known_peers.get_status(&self.rules, stage));
         if state.has_fault {
             self.decision.reset_conditions(&self.rules);
             (stage, status) = (None, SyncStatus::Behind);

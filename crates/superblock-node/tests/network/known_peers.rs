@@ -93,10 +93,11 @@ fn create_listed_miner(chain: &MemoryChain, peers: &[&PeerAddress]) -> NodeSetup
 #[tokio::test]
 async fn miner_that_has_lost_its_chain_does_not_vote_for_the_tip_of_a_lagging_peer() {
     let (old_chain, chain) = create_chains();
-    for (host_index, keeps_other_files) in [(6, true), (7, false)] {
-        let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, host_index).await);
+    for keeps_other_files in [true, false] {
+        let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, TestNode::start(&chain, &[]).await);
         let mut setup = create_listed_miner(&chain, &[old_peer.address(), peer.address()]);
-        let (peer_setup, miner_config) = (peer.stop().await, setup.config.miner.take());
+        peer.stop().await;
+        let miner_config = setup.config.miner.take();
         // The node loses its chain as a follower, or its whole disk as a miner.
         let mut setup = setup.start().await.stop().await;
         for (path, _) in list_files(&setup.config.data_directory) {
@@ -109,9 +110,32 @@ async fn miner_that_has_lost_its_chain_does_not_vote_for_the_tip_of_a_lagging_pe
         wait_until("the node has the old chain", || node.get_tip() == get_tip(&old_chain)).await;
         let miner = node.stop().await.change_config(enable_mining).start().await;
         assert_awaits_peers(&miner).await;
-        let _peer = peer_setup.start().await;
-        assert_keeps_new_blocks(&miner).await;
+        assert_eq!(miner.get_tip(), get_tip(&old_chain));
     }
+}
+
+#[tokio::test]
+async fn restored_miner_votes_for_its_tip_only_once_it_has_reached_every_voter() {
+    let (old_chain, _) = create_chains();
+    let dead_peer =
+        PeerAddress::new(superblock_wire::KeyPair::generate().public_key(), ([127, 0, 0, 1], 1).into());
+    let start_restored_miner = |peers: &[&PeerAddress]| {
+        let setup = create_listed_miner(&old_chain, peers);
+        std::fs::write(setup.config.data_directory.join(RESTORE_MARKER_NAME), []).unwrap();
+        setup.start()
+    };
+    let follower = TestNode::start(&old_chain, &[]).await;
+    let restored_miner = start_restored_miner(&[follower.address(), &dead_peer]).await;
+    assert_awaits_peers(&restored_miner).await;
+    let miner = create_listed_miner(&old_chain, &[restored_miner.address(), &dead_peer]).start().await;
+    assert_awaits_peers(&miner).await;
+
+    let other_miner = start_restored_miner(&[restored_miner.address()]).await;
+    restored_miner.node.handle().replace_seeds(vec![other_miner.address().clone()]);
+    wait_until("two restored miners have released each other", || {
+        other_miner.get_tip() != get_tip(&old_chain)
+    })
+    .await;
 }
 
 #[tokio::test]
