@@ -88,7 +88,7 @@ The node's resident memory for each of 3,000 connections:
 | HTTP, idle, or with 8,000 bytes of headers | 10.8, 14.8 |
 | WebSocket, idle, or with two unfinished fragments of 4,000 bytes | 5.4, 21.7 |
 
-So a full table takes about 350 MiB at worst. The CPU cost of a sync by WebSocket was not measured.
+So a full table took about 350 MiB at worst, until [the listener got a lower limit](bugs/k28-entry-memory-and-authentication.md). The CPU cost of a sync by WebSocket was not measured.
 
 ## Deployment files
 

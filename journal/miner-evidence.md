@@ -34,5 +34,5 @@ These were compared by argument, and against the cases of both bugs.
 
 ## Limits
 
-A miner whose old disk was not made by `restore` has the files of a new network's miner, and votes like one. The ready peer that releases a miner without known peers may itself lag.
+A start that finds the chain lost marks the directory too. A miner whose older copy was not made by `restore` has the files of a new network's miner, and votes like one. The ready peer that releases a miner without known peers may itself lag.
 A hostile peer needs neither: it can mine the gap itself.

@@ -14,7 +14,8 @@ A kill after 3,200 accepted `POST`s left none of them.
 The journal has the saved pool's format with further batches, so one decoder reads both, and another network's journal is set aside in the same way. Nothing records a removal: a start
 discards what the chain holds. The file is written again at twice its initial length plus 1 MiB.
 
-The write precedes the insertion, so that a transaction which the disk refuses is not mined after its 503. The flush follows it, outside the lock, so that concurrent requests share one.
+The write and the flush precede the insertion, so that a transaction which the disk refuses is not mined after its 503. At first the flush followed it, outside the lock, so that concurrent requests shared one.
+Then a failed flush gave 503 for a transaction that was already relayed. The table below is from that version: 16 clients now share the rate of one.
 A reorg records the replaced transactions *before* its commit. Afterwards would leave a moment in which they are nowhere.
 
 ## Cost

@@ -16,3 +16,14 @@ A downgraded node of 0.4.0 renamed the pool to `*.corrupt`. `restore`, the downg
 them, although the new chain may hold most. Expected failure: `replaced_transactions_beyond_the_pool_space_survive_a_crash_during_their_reorg`.
 
 **Cost.** One flush for each `POST`, and a second copy of those transactions on the disk.
+
+## A failed flush
+
+A model that tested this fix and wrote none of it failed `fdatasync`: 5 of 5 `POST`s got 503, named a full pool, and were mined. The flush followed the insertion.
+It now precedes it, under the journal's lock, and the error names its cause. Concurrent `POST`s no longer share a flush, and one that a full pool refuses costs two.
+Test: `transaction_whose_flush_fails_is_neither_queued_nor_restored`.
+
+## A damaged journal
+
+The same model flipped one bit of the third of 20 transactions, and a start silently kept 2. It now skips a batch with a wrong checksum, and logs the bytes that it cannot use. Damage to a length still loses
+the rest of the file. Test: `damaged_transaction_in_the_journal_loses_no_later_one`.

@@ -13,3 +13,17 @@ remembers no new peer before it has been ready. `restore` leaves the file `node.
 **Tests.** `miner_that_knows_no_peer_awaits_the_operator_although_new_nodes_follow_it_and_it_restarts`, `ready_peers_replace_the_majority_unless_the_node_is_a_miner`, `restored_miner_needs_every_voter`.
 
 **Cost.** A miner without peers needs `trusted_tip` whenever it starts or resumes with a tip that is over 10 block intervals old, also on a generated history. So does a restored miner if one voter is dead and no other miner runs.
+
+## Two faults of this fix
+
+Found by a model that tested it and wrote none of it.
+
+**An earlier `trusted_tip`.** It stayed in the configuration, and released the miner 5 s after the next restore of the same backup. A record of used values would be lost with the disk, so the node instead
+ignores a value that is set at its first start after a restore, until it has been unset. A miner that is installed again from the history, with its old configuration, has the inputs of its first start, and still mines.
+Test: `trusted_tip_from_before_a_restore_counts_only_once_it_is_set_again`.
+
+**Wallets refused beside the waiting miner.** Without known peers it named the unheard tip for as long as it waited. It now stops once a ready peer has no more work, which is more than a node without peers needs if it does not mine.
+Test: `miner_that_knows_no_peer_names_the_unheard_tip_only_until_a_ready_peer_shares_its_tip`.
+
+**Still open.** A running miner without known peers also waits for `trusted_tip` after its clock has stepped ahead by over 10 block intervals. A virtual machine that is resumed from an old snapshot sees the same step
+against its uptime, and must not mine.

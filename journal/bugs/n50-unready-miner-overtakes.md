@@ -19,3 +19,7 @@ Case: `unready_miner_reverses_stable_payment`.
 `miner_waits_while_new_headers_of_an_audited_fork_arrive`, `ready_node_becomes_unready_for_an_inbound_fork_that_has_stable_blocks_of_its_own`, `fork_that_becomes_deep_during_its_download_ends_readiness`.
 
 **Cost.** A peer that really has a heavier deep fork can stop the miners while it sends one new block every 3 minutes. One with 80% of such a fork's work can stop them for 3 minutes a day. An unproved claim stops no running miner.
+
+**Still open.** A model that tested this fix found it again for a miner that reaches only nodes which are still downloading the heavier chain. They serve only their stored tip, so no proof reaches the miner.
+Their status is the same during a catch-up, a drain and a disk fault, so a miner that stopped for it would stop for each drained follower. The fix needs a message that forwards the proof.
+Expected failure: `miner_stops_while_all_its_peers_catch_up_with_another_chain`.

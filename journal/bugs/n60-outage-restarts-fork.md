@@ -6,9 +6,11 @@ Found by a model that tested the node and wrote none of it.
 
 **Cause.** A download ended with its last source. A fork's blocks cannot be committed until they are heavier, so they were discarded.
 
-**Fix.** Such a download waits 3 minutes for a source after its last outbound one is lost. Only one waits at a time. The first attempt changed nothing: a closing connection answers its requests with
+**Fix.** Such a download waits 3 minutes for a source after its last outbound one is lost, or an inbound one that has proved more work and sent blocks. Only one waits at a time. The first attempt changed nothing: a closing connection answers its requests with
 `Unavailable`, which arrived before the disconnection and counted as a refusal. The driver now records the disconnection first.
 
-**Test.** `download_of_a_fork_continues_after_each_outage_of_the_link`.
+A model that tested the first fix found that it omitted inbound sources.
 
-**Cost.** One abandoned fork keeps its memory and disk space for those 3 minutes. A fork that only inbound peers serve still starts again.
+**Tests.** `download_of_a_fork_continues_after_each_outage_of_the_link`, `download_of_a_fork_from_inbound_peers_continues_after_each_outage`.
+
+**Cost.** One abandoned fork keeps its memory and disk space for those 3 minutes. If only inbound peers serve it, its headers must arrive between two outages.

@@ -12,3 +12,8 @@ Cases: `backup_follows_service_user_links`, `restore_writes_through_link`. A FIF
 **Tests.** `no_symbolic_link_is_copied`, `no_command_waits_for_a_fifo`, and as root `root_reads_only_what_the_owner_and_group_of_the_directory_can`, `root_writes_only_what_the_owner_and_group_of_the_directory_can`.
 
 **Cost.** The directory must belong to the node's user, and `old.N` now does too. A link among the copied files is an error.
+
+## Two refusals that this fix added
+
+A model that tested it and wrote none of it found that root's backup in another user's directory failed `verify-store` after `cp -al`. A second link to the key is now accepted where the kernel lets no user create one
+(`fs.protected_hardlinks`). Test: `root_restores_its_backup_in_a_directory_with_another_owner_and_group`. Root without `CAP_SETUID` and `CAP_SETGID` is still refused, because it cannot take the owner's permissions; the error now says so.
