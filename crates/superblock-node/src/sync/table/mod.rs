@@ -277,15 +277,11 @@ impl Table {
 
     pub fn record_disconnection(&mut self, peer_id: PeerId) {
         let peer = self.context.peers.get(&peer_id);
-        let (is_outbound, download_id) =
-            peer.map_or((false, None), |peer| (peer.is_outbound, peer.download_id));
+        let download_id = peer.filter(|peer| peer.is_outbound).and_then(|peer| peer.download_id);
         self.remove_peer(peer_id);
         if let Some(download) = download_id.and_then(|id| self.downloads.get_mut(&id))
             && !download.sources.has_outbound_member(&self.context.peers)
             && download.has_uncommittable_progress(&self.context)
-            // A stranger must have proved more work, and sent blocks.
-            && (is_outbound
-                || (download.headers.validated_tip.work > self.context.stored_work && download.staged_byte_count > 0))
         {
             download.suspension_deadline = Some(self.context.now + SUSPENSION_TIMEOUT);
             // Each holds memory and disk space, so only the one with the most blocks waits.
