@@ -6,11 +6,20 @@ Found by a model that read the journal of release 0.5.0 and wrote none of the co
 
 **Symptom.** A connection of the public listener takes up to 22 KiB, so 16,384 of them could exceed the stated 300 MB.
 
-**Fix.** That listener has at most 8,192 connections. One more evicts the least recently active of the source that has most. Counting the bytes would not do: the libraries' buffers keep their capacity, and do not report it.
+**Fix.** That listener has at most 6,144 connections. One more evicts the least recently active of the source that has most. Counting the bytes would not do: the libraries' buffers keep their capacity, and do not report it.
 
-MEASUREMENT
+Peak private memory of an idle node while one address opens 16,384 connections, in one run each:
 
-**Test.** `public_connections_beyond_their_limit_evict_only_public_ones_of_the_largest_source`. **Cost.** An entry's machine holds half as many WebSockets at once.
+| each connection sends | before | with a limit of 8,192 |
+|---|---|---|
+| two unfinished WebSocket fragments | 225 MB | 128 MB |
+| 4,000 bytes of unfinished headers | 247 MB | 228 MB |
+| 8,000 bytes | 249 MB | 82 MB |
+| 70,000 bytes | refused | 57 MB |
+
+The last column includes [the higher limit on headers](w77-cookies-block-entry.md). Its 228 MB left too little for the pool and the caches, hence 6,144.
+
+**Test.** `public_connections_beyond_their_limit_evict_only_public_ones_of_the_largest_source`. **Cost.** An entry's machine holds 6,144 WebSockets at once instead of 16,384.
 
 ## What an attacker gains from the rest
 

@@ -19,8 +19,8 @@ use crate::descriptors::fit_reserved_count;
 
 /// The evicted connections that may still be open.
 const CLOSING_LIMIT: usize = 64;
-/// The connections of the public listener. The buffers of HTTP and WebSocket take up to 22 KiB each, six times as much as TCP's.
-const PUBLIC_CONNECTION_LIMIT: usize = 8192;
+/// The connections of the public listener. The buffers of HTTP and WebSocket take up to 27 KiB each, eight times as much as TCP's.
+const PUBLIC_CONNECTION_LIMIT: usize = 6144;
 
 /// Returns the IPv4 address or the IPv6 /48 prefix: the most that one subscriber usually controls.
 pub(super) fn get_source(address: SocketAddr) -> IpAddr {
