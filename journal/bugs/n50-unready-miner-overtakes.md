@@ -20,6 +20,9 @@ Case: `unready_miner_reverses_stable_payment`.
 
 **Cost.** A peer that really has a heavier deep fork can stop the miners while it sends one new block every 3 minutes. One with 80% of such a fork's work can stop them for 3 minutes a day. An unproved claim stops no running miner.
 
+**A lighter chain first.** A model that tested this fix let a miner download the lighter side first. The heavier fork's blocks then had less work than the highest block so far, so they counted as repeated, and the miner
+resumed after 5 minutes. Deep forks now have their own mark, which is cleared once such a fork is stored. Test: `miner_waits_for_the_new_blocks_of_a_fork_after_it_has_downloaded_a_lighter_chain`.
+
 **Still open.** A model that tested this fix found it again for a miner that reaches only nodes which are still downloading the heavier chain. They serve only their stored tip, so no proof reaches the miner.
 Their status is the same during a catch-up, a drain and a disk fault, so a miner that stopped for it would stop for each drained follower. The fix needs a message that forwards the proof.
 Expected failure: `miner_stops_while_all_its_peers_catch_up_with_another_chain`.

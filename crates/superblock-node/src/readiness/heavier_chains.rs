@@ -56,14 +56,17 @@ pub(super) struct HeavierChains {
     close_race: Option<(Instant, Option<ProvenChain>)>,
     /// The last proof of more work, block of a distant chain, or batch of a deep fork's headers. Repeated downloads count.
     pub progress_time: Option<Instant>,
-    /// The last proof of more work, header above `highest_header_work`, or block above `highest_block_work`.
+    /// The last proof of more work, header above `highest_header_work`, or block above `highest_block_works`.
     pub advance_time: Option<Instant>,
     /// The last block of a distant chain, or new block of an unfinished download.
     pub block_time: Option<Instant>,
     /// The last valid headers or opened blocks of a deep fork that have not shown more work yet, from an outbound peer.
     pub fork_data_time: Option<Instant>,
     highest_header_work: Work,
-    highest_block_work: Work,
+    /// Of the other downloads, and of deep forks, whose new blocks have less work than the stored ones.
+    highest_block_works: [Work; 2],
+    /// The `replacing_block` of the deep fork with the highest block. Once that is stored, the next fork's blocks count as new.
+    highest_fork_block: Option<BlockReference>,
 }
 
 impl HeavierChains {
@@ -89,9 +92,11 @@ impl HeavierChains {
                     (self.progress_time, self.block_time) = (Some(now), Some(now));
                 }
                 // A finished download, such as that of each new block, must not renew a stalled claim.
-                if work > self.highest_block_work && work < chain.tip.work {
-                    (self.highest_block_work, self.advance_time, self.block_time) =
-                        (work, Some(now), Some(now));
+                let highest_work =
+                    &mut self.highest_block_works[usize::from(chain.replacing_block.is_some())];
+                if work > *highest_work && work < chain.tip.work {
+                    (*highest_work, self.advance_time, self.block_time) = (work, Some(now), Some(now));
+                    self.highest_fork_block = chain.replacing_block.or(self.highest_fork_block);
                 }
             }
         }
@@ -132,6 +137,9 @@ impl HeavierChains {
             chain.replacing_block.take_if(|block| is_stored(block));
             chain.is_distant(local)
         });
+        if self.highest_fork_block.take_if(|block| is_stored(block)).is_some() {
+            self.reset_progress();
+        }
         // A fork that has won was no copy of an orphaned branch.
         self.close_race.take_if(|(_, chain)| {
             chain.and_then(|chain| chain.replacing_block).is_some_and(|block| is_stored(&block))
@@ -143,7 +151,7 @@ impl HeavierChains {
 
     /// Makes the headers and blocks of the next catch-up count as new, although a fork's can have less work than earlier ones.
     pub fn reset_progress(&mut self) {
-        (self.highest_header_work, self.highest_block_work) = (0, 0);
+        (self.highest_header_work, self.highest_block_works) = (0, [0; 2]);
     }
 
     /// Returns the times at which the chains lapse without progress.

@@ -452,6 +452,20 @@ fn distant_chain_stops_any_miner_until_its_download_has_stalled() {
 }
 
 #[test]
+fn miner_waits_for_the_new_blocks_of_a_fork_after_it_has_downloaded_a_lighter_chain() {
+    for is_lighter_chain_deep in [false, true] {
+        let mut node = Simulation::with_claimant(PeerKind::Seed, false);
+        node.has_adopted_fork = true;
+        node.step(Some(create_blocks(TIP_WORK - 1, create_chain(TIP_WORK, is_lighter_chain_deep))));
+        node.has_adopted_fork = false;
+        for work in 501..900 {
+            assert!(node.step(Some(create_blocks(work, create_chain(1500, true)))).is_some());
+            assert!(!node.permits_mining(), "at work {work}");
+        }
+    }
+}
+
+#[test]
 fn miner_waits_while_new_headers_of_an_audited_fork_arrive() {
     let mut node = Simulation::with_claimant(PeerKind::Seed, true);
     node.step(Some(create_audit(CLAIMED_WORK, 1500)));
