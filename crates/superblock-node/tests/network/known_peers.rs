@@ -130,12 +130,12 @@ async fn restored_miner_votes_for_its_tip_only_once_it_has_reached_every_voter()
     let miner = create_listed_miner(&old_chain, &[restored_miner.address(), &dead_peer]).start().await;
     assert_awaits_peers(&miner).await;
 
-    let other_miner = start_restored_miner(&[restored_miner.address()]).await;
-    restored_miner.node.handle().replace_seeds(vec![other_miner.address().clone()]);
-    wait_until("two restored miners have released each other", || {
-        other_miner.get_tip() != get_tip(&old_chain)
-    })
-    .await;
+    let miners = futures_util::future::join_all([start_restored_miner(&[]), start_restored_miner(&[])]).await;
+    for (miner, other_miner) in miners.iter().zip(miners.iter().rev()) {
+        miner.node.handle().replace_seeds(vec![other_miner.address().clone()]);
+    }
+    let has_mined = |miner: &TestNode| miner.get_tip() != get_tip(&old_chain);
+    wait_until("two restored miners have released each other", || miners.iter().any(has_mined)).await;
 }
 
 #[tokio::test]
