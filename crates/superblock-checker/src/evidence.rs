@@ -13,6 +13,11 @@ use superblock_wire::PublicKey;
 
 use crate::{promise::REPORT_DEADLINE_US, recording::*};
 
+/// The longest time from the record of a fault until its effect.
+const INJECTION_DELAY_US: u64 = 250_000;
+/// The longest time from a node's log of a state until it serves that state.
+const PUBLICATION_DELAY_US: u64 = 5_000_000;
+
 /// The merged records, other than syncs.
 #[derive(Default)]
 pub struct Evidence {
@@ -86,17 +91,36 @@ impl Evidence {
     }
 
     /// Returns the lightest tip that `node` can have served during `period`, and its readiness. A
-    /// state is logged before it is served, so the one that it replaces is included.
+    /// state is logged before it is served, so the one that it has just replaced is included.
     pub(super) fn find_lightest_state(
         &self,
         node: &PublicKey,
         (start_us, end_us): (u64, u64),
     ) -> Option<(BlockReference, bool)> {
         let records = self.nodes.get(node)?;
-        let first_index = records.partition_point(|record| record.time_us < start_us).saturating_sub(2);
+        let last_index = records.partition_point(|record| record.time_us < start_us).saturating_sub(1);
+        let is_recent = records[last_index].time_us.saturating_add(PUBLICATION_DELAY_US) >= start_us;
+        let first_index = last_index.saturating_sub(is_recent.into());
         let records = records[first_index..].iter().take_while(|record| record.time_us <= end_us);
         let lightest = records.min_by_key(|record| (record.tip.work, Reverse(record.time_us)))?;
         Some((lightest.tip, lightest.is_ready))
+    }
+
+    /// Returns the states that `node` logged up to `time_us`.
+    pub(super) fn list_states_until(&self, node: &PublicKey, time_us: u64) -> &[NodeRecord] {
+        let records = self.nodes.get(node).map_or(&[][..], Vec::as_slice);
+        &records[..records.partition_point(|record| record.time_us <= time_us)]
+    }
+
+    /// Returns whether `node` was stopped or cut off from the clients during `period`, or had damage or a wrong clock.
+    pub(super) fn is_interrupted(&self, node: &PublicKey, period: (u64, u64)) -> bool {
+        // A fault is recorded before it is injected.
+        let times_us = period.0.saturating_sub(INJECTION_DELAY_US)..=period.1;
+        self.list_faults(node).any(|fault| {
+            matches!(fault.action.as_str(), "kill" | "pause" | "restart" | "cut_off")
+                && times_us.contains(&fault.time_us)
+        }) || self.is_damaged(node, period)
+            || self.find_clock_step(node, period).is_some()
     }
 
     /// Returns the last state that `node` logged before `time_us`.

@@ -16,6 +16,8 @@ use super::{
 };
 use crate::recording::{ContactRecord, HeaderId, LoadRecord, SyncRecord};
 
+/// The peers that every sync asks, if it has as many.
+const FIRST_PEER_COUNT: usize = 8;
 /// The part of [`CLAIM_WINDOW`] that must follow a connection attempt.
 const CLAIM_STREAM_TIMEOUT: Duration = Duration::from_millis(3400);
 /// A client's timer starts before its request is recorded.
@@ -57,7 +59,14 @@ impl SyncChecker<'_> {
     pub(super) fn check_honest_peers(&mut self, recorded: &RecordedAdoption<'_>, sync_check: &mut SyncCheck) {
         let RecordedAdoption { sync, load, tip, .. } = *recorded;
         let has_traffic = !sync.contacts.is_empty();
-        // An entry's traffic makes no contact, so only the report shows a drawn peer that got no request for its claim.
+        let required_count = sync.candidate_count.min(FIRST_PEER_COUNT);
+        if sync.contacts.len() < required_count {
+            self.results.record_check(Promise::NoLighterTip, false, || {
+                let (sync, count) = (describe_sync(sync), sync.contacts.len());
+                format!("{sync} adopted a tip after it had asked {count} peers, expected at least {required_count}")
+            });
+        }
+        // The client's report can add a drawn peer that got no request for its claim, but it removes none.
         let reported_indexes = sync.peers.iter().filter(|_| has_traffic).map(|record| record.peer);
         let asked_indexes = sync.contacts.iter().map(|contact| contact.peer).chain(reported_indexes);
         let mut indexes: Vec<_> =
@@ -115,7 +124,11 @@ impl SyncChecker<'_> {
             })),
         });
 
-        if let Some(floor) = self.check_floor(recorded, &adoption) {
+        // Only a `supporter_count` lets a sync overrule a drawn peer that has timed out.
+        let late_peers =
+            indexes.iter().zip(&peers).filter(|(_, peer)| sync.supporter_count.is_some() && !peer.is_timely);
+        let overruled_peers = Vec::from_iter(late_peers.map(|(index, _)| *index));
+        if let Some(floor) = self.check_floor(recorded, sync_check.is_attested) {
             self.results.record_check(Promise::MonitorFloor, floor.is_kept, || floor.violation);
         }
 
@@ -137,6 +150,8 @@ impl SyncChecker<'_> {
         for peer_tip in ready_tips {
             sync_check.has_outmined_peer |= self.check_distance(recorded, &peer_tip);
         }
+        self.check_answers(recorded, &overruled_peers);
+        sync_check.is_lighter_tip = self.is_lighter_than_any_node(recorded);
     }
 
     fn build_asked_peer(&self, recorded: &RecordedAdoption<'_>, index: usize) -> AskedPeer {

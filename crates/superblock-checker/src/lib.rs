@@ -3,6 +3,7 @@
 //! [`Evidence`] holds every record but the syncs, which [`check_history`] streams from the files.
 
 pub mod adoption;
+mod answers;
 mod block_tree;
 mod causes;
 mod disks;

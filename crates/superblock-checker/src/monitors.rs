@@ -3,18 +3,20 @@
 //! A monitor is correct if its log was read. The recorded traffic shows which peers were unheard, and which attestations
 //! arrived. The client's own `is_attested` is never read.
 
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::Serialize;
 
 use super::{
     Evidence,
-    adoption::Adoption,
     honest_peers::RecordedAdoption,
     promise::{Promise, PromiseResults, describe_block},
     syncs::{SyncChecker, describe_sync},
 };
-use crate::recording::{ContactRecord, LoadRecord, MarkRecord, SyncRecord};
+use crate::recording::{ContactRecord, LoadRecord, SyncRecord};
 
 /// The marks that the honest monitors have logged.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -45,13 +47,25 @@ impl MarkSummary {
     }
 }
 
+/// Searches the log of each honest monitor for a mark on each honest node.
 pub(super) fn check_marks(evidence: &Evidence, results: &mut PromiseResults) {
-    for MarkRecord { time_us, node, peer, is_faulty } in &evidence.marks {
-        results.record_check(
-            Promise::HonestKeyNotFaulty,
-            !(*is_faulty && evidence.nodes.contains_key(peer)),
-            || format!("monitor {node} marked the honest node {peer} as faulty at {time_us} µs"),
-        );
+    let listed = evidence
+        .loads
+        .values()
+        .flat_map(|load| &load.monitors)
+        .filter(|key| evidence.nodes.contains_key(key));
+    let faulty_marks = evidence.marks.iter().filter(|mark| mark.is_faulty);
+    let times_us = BTreeMap::from_iter(faulty_marks.map(|mark| ((&mark.node, &mark.peer), mark.time_us)));
+    for monitor in BTreeSet::from_iter(listed.chain(evidence.marks.iter().map(|mark| &mark.node))) {
+        for node in evidence.nodes.keys() {
+            let time_us = times_us.get(&(monitor, node));
+            results.record_check(Promise::HonestKeyNotFaulty, time_us.is_none(), || {
+                format!(
+                    "monitor {monitor} marked the honest node {node} as faulty at {} µs",
+                    time_us.unwrap_or(&0)
+                )
+            });
+        }
     }
 }
 
@@ -78,7 +92,7 @@ impl SyncChecker<'_> {
     pub(super) fn check_floor(
         &self,
         recorded: &RecordedAdoption<'_>,
-        adoption: &Adoption<'_>,
+        is_attested: bool,
     ) -> Option<FloorCheck> {
         let RecordedAdoption { sync, load, tip, .. } = *recorded;
         let is_honest = |key| self.evidence.nodes.contains_key(key);
@@ -92,28 +106,23 @@ impl SyncChecker<'_> {
             contact.answered_us.is_none()
                 && (!contact.has_other_reply || is_honest(&load.peers[contact.peer].key))
         };
-        let unheard_peer = &load.peers[sync.contacts.iter().find(is_unheard)?.peer];
+        let unheard_peer = sync.contacts.iter().find(is_unheard).map(|contact| &load.peers[contact.peer]);
+        if unheard_peer.is_none() && !is_attested {
+            return None;
+        }
         let attestations = sync.attestations.iter().filter(|(index, _)| is_honest(&load.monitors[*index]));
         let replies = attestations.map(|(_, id)| &self.evidence.replies[id]).filter(|reply| reply.is_ready);
         let attested_tips = Vec::from_iter(replies.map(|reply| reply.tip));
-        // Committed work can be forged, so the tip must also be valid or near the attested one.
-        let results = Vec::from_iter(attested_tips.iter().map(|attested| {
-            match (adoption.has_work_of(attested), self.is_near_or_heavier(recorded, attested)) {
-                (Some(false), _) | (_, Some(false)) => Some(false),
-                (has_work, is_near) => has_work.and(is_near),
-            }
-        }));
+        let results =
+            Vec::from_iter(attested_tips.iter().map(|attested| self.has_real_work_of(recorded, attested)));
         let is_kept = results.contains(&Some(true));
         let describe_violation = || {
             let floor = match attested_tips.iter().min_by_key(|attested| attested.work) {
                 Some(lightest) => format!("the lightest honest attestation was {}", describe_block(lightest)),
                 None => "no honest monitor had given a ready attestation".to_owned(),
             };
-            format!(
-                "{} adopted {} without hearing {unheard_peer}, although {floor}",
-                describe_sync(sync),
-                describe_block(tip)
-            )
+            let unheard = unheard_peer.map(|peer| format!(" without hearing {peer}")).unwrap_or_default();
+            format!("{} adopted {}{unheard}, although {floor}", describe_sync(sync), describe_block(tip))
         };
         Some(FloorCheck {
             is_kept: (is_kept || !results.contains(&None)).then_some(is_kept),

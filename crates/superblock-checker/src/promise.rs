@@ -19,11 +19,12 @@ pub enum Promise {
     /// An adopted tip is within k blocks of each answering honest peer's, or on a heavier valid chain.
     TipNearHonestPeer,
     /// No client adopts less work than its stored chain's or that of an honest peer that exceeded no
-    /// timeout, and no node less than its own. An ancestor of the peer's tip at most k deep is allowed.
+    /// timeout, or of any honest, ready node that answered it, and no node less than its own.
+    /// An ancestor of the peer's tip at most k deep is allowed.
     NoLighterTip,
     /// Once an honest claim has arrived, no lighter fork wins, except with the quorum of a client's `supporter_count`.
     LighterForkNeedsSupport,
-    /// If most monitors are honest, a sync that has not heard an asked peer adopts no less work than some honest monitor
+    /// If most monitors are honest, a sync that is attested or has not heard an asked peer adopts no less work than some honest monitor
     /// has attested to it while ready. An ancestor of that monitor's tip at most k deep is allowed.
     MonitorFloor,
     /// No honest monitor marks an honest node's key as faulty.

@@ -53,6 +53,8 @@ pub struct SyncSummary {
     pub max_byte_count: u64,
     /// The adopted tips that no honest node ever had.
     pub hostile_tip_count: u64,
+    /// The adopted tips that were lighter than that of any one ready honest node, contacted or not, and no recent ancestor of it.
+    pub lighter_tip_count: u64,
     /// The adopted tips that were lighter than an honest claim that had arrived.
     pub lighter_adoption_count: u64,
     /// Those of them for which such a claim's peer was still answering. Each is a violation.
@@ -134,6 +136,7 @@ impl SyncStatistics {
         summary.max_byte_count = summary.max_byte_count.max(sync.byte_count);
         summary.max_proof_header_count = summary.max_proof_header_count.max(sync_check.proof_header_count);
         summary.hostile_tip_count += u64::from(sync_check.is_hostile_tip);
+        summary.lighter_tip_count += u64::from(sync_check.is_lighter_tip);
         if let Some(adoption) = &sync_check.lighter_adoption {
             summary.lighter_adoption_count += 1;
             summary.overruled_answering_peer_count +=

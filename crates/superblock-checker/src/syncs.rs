@@ -7,6 +7,7 @@ use std::{collections::HashMap, time::Duration};
 use anyhow::{Context, ensure};
 use superblock_chain::{BlockReference, Hash};
 use superblock_client_core::sync::PeerOutcome;
+use superblock_wire::message::shorten_hash;
 
 use super::{
     Evidence, LighterAdoption,
@@ -28,6 +29,8 @@ const HEADER_LIMIT: u64 = 1000;
 pub(super) struct SyncCheck {
     /// The sync adopted a tip that no honest node ever had.
     pub is_hostile_tip: bool,
+    /// The sync adopted less work than some ready honest node had, whether or not it contacted that node.
+    pub is_lighter_tip: bool,
     /// The sync adopted a valid, heavier chain more than k blocks from a ready honest peer's tip.
     pub has_outmined_peer: bool,
     /// A node changed to another branch during the sync.
@@ -95,17 +98,21 @@ impl<'a> SyncChecker<'a> {
         Ok(sync_check)
     }
 
-    /// Some peer must have claimed the tip. If only syncing peers did, a ready peer's chain must
+    /// Some peer or entry must have claimed the tip. If only syncing peers did, a ready peer's chain must
     /// contain its block k deep.
     fn check_claims(&mut self, adoption: &RecordedAdoption<'_>) {
         let RecordedAdoption { sync, tip, suffix_parent, .. } = *adoption;
-        let claims = || adoption.claims.iter().map(|(_, claim)| *claim);
-        let confirm_tip = |reply: ReceivedClaim| {
-            if reply.tip == *tip { Some(true) } else { self.tree.is_on_chain(suffix_parent, &reply.tip) }
+        let stated_tips = sync.answers.iter().filter_map(|answer| answer.stated_tip);
+        let stated_tips = stated_tips
+            .filter(|(hash, _)| *hash == shorten_hash(&tip.hash))
+            .map(|(_, is_ready)| (*tip, is_ready));
+        let claims = adoption.claims.iter().map(|(_, claim)| (claim.tip, claim.is_ready)).chain(stated_tips);
+        let confirm_tip = |(claimed, _)| {
+            if claimed == *tip { Some(true) } else { self.tree.is_on_chain(suffix_parent, &claimed) }
         };
         let mut is_confirmed = Some(false);
-        if claims().any(|reply| reply.tip == *tip) {
-            for adoption_check in claims().filter(|reply| reply.is_ready).map(confirm_tip) {
+        if claims.clone().any(|(claimed, _)| claimed == *tip) {
+            for adoption_check in claims.filter(|(_, is_ready)| *is_ready).map(confirm_tip) {
                 if adoption_check != Some(false) && is_confirmed != Some(true) {
                     is_confirmed = adoption_check;
                 }

@@ -72,6 +72,11 @@ impl ContactLog {
         self.0.contains_key(&peer)
     }
 
+    /// Returns whether an authentic claim of `peer` has arrived.
+    pub fn has_claim(&self, peer: usize) -> bool {
+        self.0.get(&peer).is_some_and(|contact| contact.record.answered_us.is_some())
+    }
+
     /// Records a request for a claim that the client sends, even if the link then loses it.
     pub fn record_request(&mut self, peer: usize, time_us: u64) {
         self.advance_contact(peer, time_us);

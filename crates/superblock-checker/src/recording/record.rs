@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use superblock_chain::{BlockReference, ChainView, Hash, ReadError};
 use superblock_client_core::sync::PeerOutcome;
-use superblock_wire::{PeerAddress, PublicKey};
+use superblock_wire::{PeerAddress, PublicKey, message::ShortHash};
 
 /// Identifies a load, a reply or a proof. It has 53 bits, so that every JSON reader keeps it exact.
 pub type RecordId = u64;
@@ -99,6 +99,24 @@ pub struct SyncRecord {
     /// Each authentic attestation that reached the client: the index in [`LoadRecord::monitors`], and the [`ReplyRecord`] of its claim.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attestations: Vec<(usize, RecordId)>,
+    /// The replies of listed nodes that `contacts` has no claim for, whether or not they were drawn.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub answers: Vec<AnswerRecord>,
+    /// The number of peers that the client was given; 0 in a history of version 0.5 or earlier.
+    #[serde(default)]
+    pub candidate_count: usize,
+}
+
+/// A node's first reply to a sync, or its first reply with `stated_tip`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AnswerRecord {
+    /// The node to whose address the request went.
+    pub node: PublicKey,
+    /// When the reply reached the client.
+    pub time_us: u64,
+    /// The tip and the readiness in a reply to a hello, or in a claim.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stated_tip: Option<(ShortHash, bool)>,
 }
 
 /// The traffic with one peer during a sync.

@@ -1,6 +1,7 @@
 //! Plants one fault at a time in a correct history, and expects exactly the promises that it breaks.
 
 mod adoption;
+mod answers;
 mod health;
 mod monitors;
 mod reachability;
@@ -72,6 +73,8 @@ impl Run {
             supporter_count: None,
             lacks_monitors: false,
             attestations: Vec::new(),
+            answers: Vec::new(),
+            candidate_count: 0,
             load: 9,
             group: "phones".to_owned(),
             scheduled_us: 190,

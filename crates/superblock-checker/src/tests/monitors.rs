@@ -115,3 +115,13 @@ fn catches_an_honest_key_that_is_marked_faulty() {
     assert_violations(|run| run.add_mark(NODES[0], false), &[]);
     assert_violations(|run| run.add_mark(NODES[2], true), &[]);
 }
+
+#[test]
+fn catches_an_attested_sync_below_the_floor_that_has_heard_every_peer() {
+    let adopt_below_floor = |run: &mut Run| {
+        run.adopt_fork_without_honest_peer(3);
+        run.sync.contacts.remove(0);
+        (0..2).for_each(|monitor| run.add_attestation(monitor, run.new.tip(), true));
+    };
+    assert_violations(adopt_below_floor, &[MonitorFloor]);
+}

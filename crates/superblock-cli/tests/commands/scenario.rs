@@ -35,10 +35,13 @@ fn run_scenario_text(text: &str, flags: &str) -> Value {
     workspace.write_file("scenario.toml", text);
     let report = workspace.run_json(&format!("scenario scenario.toml {flags} --no-targets"), 0);
     for (promise, result) in report["promises"].as_object().unwrap() {
-        // These scenarios have no fault that a node must report. The others depend on faults and monitors.
-        if !["monitor_floor", "honest_key_not_faulty"].contains(&promise.as_str()) {
-            assert_eq!(result["check_count"] == 0, promise == "cause_reported", "{promise}: {result}");
-        }
+        let is_applicable = match promise.as_str() {
+            // These scenarios have no fault that a node must report.
+            "cause_reported" => false,
+            "monitor_floor" | "honest_key_not_faulty" => text.contains("\nmonitors = "),
+            _ => true,
+        };
+        assert_eq!(result["check_count"] != 0, is_applicable, "{promise}: {result}");
     }
     assert_eq!(fs::read_dir(workspace.get_path("")).unwrap().count(), 1, "the run left files");
     report

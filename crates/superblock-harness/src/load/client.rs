@@ -162,6 +162,8 @@ impl GroupContext {
             peers: Vec::new(),
             contacts: Vec::new(),
             attestations: Vec::new(),
+            answers: Vec::new(),
+            candidate_count: 0,
         }
     }
 
@@ -198,11 +200,15 @@ impl GroupContext {
         drop(addresses);
         let stored_proof = stored.as_ref().map(|stored| stored.proof.clone());
         let machine = session.create_sync(phone.options.clone(), session.build_candidate_list(), stored);
-        let outcome =
-            session.run_machine(ObservedMachine::new(machine, &traffic, &indexes), &Flag::default()).await;
+        let keys = Vec::from_iter(session.list_candidates().into_iter().map(|candidate| candidate.key));
+        let outcome = session
+            .run_machine(ObservedMachine::new(machine, &traffic, &indexes, &keys), &Flag::default())
+            .await;
         record.end_us = get_unix_micros();
         record.contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(record.end_us);
         record.attestations = std::mem::take(&mut *traffic.attestations.lock());
+        (record.answers, record.candidate_count) =
+            (std::mem::take(&mut *traffic.answers.lock()), indexes.len());
         (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
         record.queued_ms = outcome.queued_duration.as_millis() as u64;
         record.retry_after_ms = outcome.retry_after.map(|delay| delay.as_millis() as u64);
@@ -266,7 +272,8 @@ fn build_peer_records(
         let replies = replies.iter().filter(|(sender, _)| *sender == peer).map(|(_, id)| *id).collect();
         PeerRecord { peer, outcome, cause, replies }
     };
-    let records = reports.into_iter().map(|report| {
+    // A listed entry that has proved a heavier tip has a report, but no index.
+    let records = reports.into_iter().filter(|report| report.peer < indexes.len()).map(|report| {
         let cause = report.cause.filter(|_| report.outcome == PeerOutcome::WrongReply);
         create_record(indexes[report.peer], report.outcome, cause)
     });

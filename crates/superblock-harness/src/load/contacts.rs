@@ -8,10 +8,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use superblock_checker::recording::{ContactLog, RecordId, get_unix_micros};
+use superblock_checker::recording::{AnswerRecord, ContactLog, RecordId, get_unix_micros};
 use superblock_client::{DatagramSocket, Environment, io::UdpSockets};
 use superblock_wire::{
-    Claim, PeerAddress, RelayedAttestations, Request,
+    Claim, PeerAddress, PublicKey, RelayedAttestations, Request,
     datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, split_bundle},
     decode,
     message::{ShortHash, shorten_hash},
@@ -32,6 +32,8 @@ pub(super) struct SyncTraffic {
     pub replies: Mutex<SyncReplies>,
     /// The value of [`SyncRecord::attestations`](superblock_checker::recording::SyncRecord::attestations).
     pub attestations: Mutex<Vec<(usize, RecordId)>>,
+    /// The value of [`SyncRecord::answers`](superblock_checker::recording::SyncRecord::answers).
+    pub answers: Mutex<Vec<AnswerRecord>>,
 }
 
 impl SyncTraffic {
@@ -42,6 +44,22 @@ impl SyncTraffic {
             contacts: Mutex::default(),
             replies: Mutex::default(),
             attestations: Mutex::default(),
+            answers: Mutex::default(),
+        }
+    }
+
+    /// Records any reply of `node`, unless an earlier one has shown as much.
+    pub(super) fn add_answer(&self, node: PublicKey, stated_tip: Option<(ShortHash, bool)>, time_us: u64) {
+        let is_known = |answer: &AnswerRecord| {
+            answer.node == node && (stated_tip.is_none() || answer.stated_tip == stated_tip)
+        };
+        let has_claim = || {
+            let index = self.address_book.find_index(&shorten_key(&node));
+            index.is_some_and(|index| self.contacts.lock().has_claim(index))
+        };
+        let mut answers = self.answers.lock();
+        if !answers.iter().any(is_known) && (stated_tip.is_some() || !has_claim()) {
+            answers.push(AnswerRecord { node, time_us, stated_tip });
         }
     }
 
@@ -110,6 +128,11 @@ impl SyncTraffic {
     }
 }
 
+/// Returns the value of [`AnswerRecord::stated_tip`] for `claim`.
+pub(super) fn get_stated_tip(claim: &Claim) -> (ShortHash, bool) {
+    (shorten_hash(&claim.tip.compute_hash()), claim.is_ready)
+}
+
 /// Returns `inner` with its datagrams recorded in `traffic`.
 pub(super) fn observe_environment(inner: Environment, traffic: &Arc<SyncTraffic>) -> Environment {
     let (create_inner, traffic) = (inner.datagram_socket.clone(), traffic.clone());
@@ -166,11 +189,34 @@ impl ObservedSocket {
     /// A reply counts only if it comes from the address of its request.
     fn observe_reply(&mut self, source: SocketAddr, datagram: &[u8]) -> Option<()> {
         let reply = DatagramReply::decode(datagram)?;
-        let (DatagramReply::Claim { tag, .. } | DatagramReply::Data { tag, .. }) = reply else { return None };
-        let SentRequest { peer, request, .. } = self
-            .requests
-            .iter()
-            .rfind(|sent| sent.request.get_tag() == tag && sent.peer.to_socket_address() == Some(source))?;
+        let (DatagramReply::Claim { tag, .. }
+        | DatagramReply::Data { tag, .. }
+        | DatagramReply::Unavailable { tag }
+        | DatagramReply::Hello { tag, .. }
+        | DatagramReply::Wait { tag, .. }
+        | DatagramReply::Attestation { tag, .. }) = reply;
+        let index = self.requests.iter().rposition(|sent| {
+            sent.request.get_tag() == tag && sent.peer.to_socket_address() == Some(source)
+        })?;
+        let (node, time_us) = (self.requests[index].peer.key, get_unix_micros());
+        let is_peer = self.traffic.address_book.find_index(&shorten_key(&node)).is_some();
+        let stated_tip = match (&self.requests[index].request, &reply) {
+            (_, DatagramReply::Hello { status, .. }) => Some((status.tip, status.is_ready)),
+            // The contact of a peer has its claims.
+            (DatagramRequest::Claim { .. }, _) if is_peer => None,
+            (_, DatagramReply::Claim { signed, .. }) => {
+                Some(get_stated_tip(&signed.get_unverified_claim().0))
+            }
+            _ => None,
+        };
+        self.observe_content(index, reply);
+        self.traffic.add_answer(node, stated_tip, time_us);
+        Some(())
+    }
+
+    /// Records the claims, attestations and proof data in the `reply` to the request at `request_index`.
+    fn observe_content(&mut self, request_index: usize, reply: DatagramReply) -> Option<()> {
+        let SentRequest { peer, request, .. } = &self.requests[request_index];
         if let (
             DatagramRequest::Attest { request: relay_request, .. }
             | DatagramRequest::Hello { attest: Some(relay_request), .. }
@@ -253,7 +299,7 @@ mod tests {
     use superblock_responder::{build_claim, split_body};
     use superblock_testkit::chains::build_history;
     use superblock_wire::{
-        ClaimDetails, KeyPair,
+        ClaimDetails, EntryStatus, KeyPair,
         datagram::{Cookie, Tag},
         encode,
         relay::RelayBatch,
@@ -261,6 +307,31 @@ mod tests {
 
     use super::*;
     use crate::load::LoadPeer;
+
+    #[test]
+    fn hello_reply_of_an_undrawn_entry_is_an_answer_with_its_tip() {
+        let (prover, file) = (build_history(10, 1), tempfile::NamedTempFile::new().unwrap());
+        let observer =
+            Observer::new(prover.view().consensus().clone(), Recorder::create(file.path()).unwrap());
+        let address_book = AddressBook::new(Vec::new(), &Default::default()).unwrap();
+        let traffic = Arc::new(SyncTraffic::new(Arc::new(address_book), Arc::new(observer)));
+        let (source, tag) = (SocketAddr::from(([127, 0, 0, 1], 1)), Tag::default());
+        let peer = PeerAddress::from_key_pair(&KeyPair::generate(), source);
+        let (node, request) = (peer.key, DatagramRequest::Claim { tag, nonce: [1; 16], stripe: None });
+        let mut socket = ObservedSocket {
+            inner: Box::<UdpSockets>::default(),
+            traffic: traffic.clone(),
+            requests: vec![SentRequest { time_us: 5, peer, request }],
+            relay_chunks: Vec::new(),
+        };
+        let status = EntryStatus { tip: [7; 20], is_ready: true, ..EntryStatus::default() };
+        for reply in [DatagramReply::Unavailable { tag }, DatagramReply::Hello { tag, status }] {
+            (0..2).for_each(|_| _ = socket.observe_reply(source, &reply.encode()));
+        }
+        let answers =
+            Vec::from_iter(traffic.answers.lock().iter().map(|answer| (answer.node, answer.stated_tip)));
+        assert_eq!(answers, [(node, None), (node, Some(([7; 20], true)))]);
+    }
 
     #[test]
     fn every_named_peer_is_asked_and_only_its_fresh_signed_claim_arrives() {

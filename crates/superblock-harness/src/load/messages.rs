@@ -6,9 +6,11 @@ use std::{collections::VecDeque, time::Duration};
 use foldhash::{HashMap, HashSet};
 use superblock_checker::recording::{StreamEvent, get_unix_micros};
 use superblock_client_core::sync::{Action, ConnectionId, Input, StateMachine};
-use superblock_wire::{Request, Response, datagram::Nonce, decode, message::ShortHash, relay::RelayRequest};
+use superblock_wire::{
+    PublicKey, Request, Response, datagram::Nonce, decode, message::ShortHash, relay::RelayRequest,
+};
 
-use super::contacts::SyncTraffic;
+use super::contacts::{SyncTraffic, get_stated_tip};
 
 /// What a request asks of the machine that gets it, in ascending order.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +36,7 @@ struct OpenRequest {
     attestation_request: Option<RelayRequest>,
     /// For which a signed claim answers it.
     nonce: Option<Nonce>,
+    is_complaint: bool,
 }
 
 impl OpenRequest {
@@ -67,7 +70,11 @@ impl OpenRequest {
                 self.attestation_request = Some(request);
                 Demand::EntryService
             }
-            Request::Complaint(_) | Request::Pending { .. } => Demand::EntryService,
+            Request::Complaint(_) => {
+                self.is_complaint = true;
+                Demand::EntryService
+            }
+            Request::Pending { .. } => Demand::EntryService,
             _ => Demand::Data,
         };
         (self.demand, self.response_count) = (self.demand.max(demand), self.response_count + 1);
@@ -78,6 +85,8 @@ struct StreamObserver<'a> {
     traffic: &'a SyncTraffic,
     /// Each candidate's index in the address book. Monitors and listed entries have none.
     indexes: &'a [usize],
+    /// The key of each candidate, with the monitors and the entries.
+    keys: &'a [PublicKey],
     /// By the connection's serial number.
     open_requests: HashMap<u32, VecDeque<OpenRequest>>,
     /// A connect, with its time, until the next action shows whom it is for.
@@ -87,9 +96,9 @@ struct StreamObserver<'a> {
 }
 
 impl<'a> StreamObserver<'a> {
-    fn new(traffic: &'a SyncTraffic, indexes: &'a [usize]) -> Self {
+    fn new(traffic: &'a SyncTraffic, indexes: &'a [usize], keys: &'a [PublicKey]) -> Self {
         let (open_requests, entry_connections) = Default::default();
-        Self { traffic, indexes, open_requests, last_connect: None, entry_connections }
+        Self { traffic, indexes, keys, open_requests, last_connect: None, entry_connections }
     }
 
     /// Returns the peer that `connection` asks as a drawn one.
@@ -147,7 +156,18 @@ impl<'a> StreamObserver<'a> {
             }
             Input::Connected(connection) => (connection, StreamEvent::Connected),
             Input::Message(connection, message) => {
-                self.observe_message(connection, message, time_us);
+                let response = decode(message).ok();
+                let stated_tip = self.find_stated_tip(connection, response.as_ref());
+                // A monitor confirms a complaint, and serves no proof.
+                let is_answer = self
+                    .open_requests
+                    .get(&connection.serial)
+                    .and_then(VecDeque::front)
+                    .is_none_or(|request| !request.is_complaint);
+                self.observe_message(connection, response, time_us);
+                if is_answer {
+                    self.traffic.add_answer(self.keys[connection.endpoint.peer], stated_tip, time_us);
+                }
                 if !self.is_idle(connection) {
                     return;
                 }
@@ -163,12 +183,32 @@ impl<'a> StreamObserver<'a> {
         self.open_requests.get(&connection.serial).is_none_or(VecDeque::is_empty)
     }
 
-    fn observe_message(&mut self, connection: ConnectionId, message: &[u8], time_us: u64) -> Option<()> {
+    /// Returns the tip in `response`, unless that is a claim which the contact of a peer will have.
+    fn find_stated_tip(
+        &self,
+        connection: ConnectionId,
+        response: Option<&Response>,
+    ) -> Option<(ShortHash, bool)> {
+        match response? {
+            Response::Hello(status) | Response::Wait(status) => Some((status.tip, status.is_ready)),
+            _ if self.find_asked_peer(connection).is_some() => None,
+            Response::Claim(claim) | Response::UnknownTip { claim, .. } => Some(get_stated_tip(claim)),
+            Response::SignedClaim { signed, .. } => Some(get_stated_tip(&signed.get_unverified_claim().0)),
+            _ => None,
+        }
+    }
+
+    fn observe_message(
+        &mut self,
+        connection: ConnectionId,
+        response: Option<Response>,
+        time_us: u64,
+    ) -> Option<()> {
         let asked_peer = self.find_asked_peer(connection);
         let requests = self.open_requests.get_mut(&connection.serial)?;
-        let (request, response) = (requests.front_mut()?, decode(message).ok());
+        let request = requests.front_mut()?;
         let SyncTraffic { observer, replies, contacts, .. } = self.traffic;
-        // Admission is no answer: a peer that sends nothing else stays unheard.
+        // Admission is no claim: the floor applies if a peer sends nothing else.
         if let Some(peer) = asked_peer
             && !matches!(response, Some(Response::Hello(_) | Response::Wait(_) | Response::Pending(_)))
         {
@@ -227,8 +267,13 @@ pub(super) struct ObservedMachine<'a, M> {
 }
 
 impl<'a, M> ObservedMachine<'a, M> {
-    pub(super) fn new(machine: M, traffic: &'a SyncTraffic, indexes: &'a [usize]) -> Self {
-        Self { machine: Box::new(machine), observer: StreamObserver::new(traffic, indexes) }
+    pub(super) fn new(
+        machine: M,
+        traffic: &'a SyncTraffic,
+        indexes: &'a [usize],
+        keys: &'a [PublicKey],
+    ) -> Self {
+        Self { machine: Box::new(machine), observer: StreamObserver::new(traffic, indexes, keys) }
     }
 }
 
@@ -266,7 +311,7 @@ impl<M: StateMachine> StateMachine for ObservedMachine<'_, M> {
 mod tests {
     use std::sync::Arc;
 
-    use superblock_checker::recording::{ContactRecord, Recorder};
+    use superblock_checker::recording::{AnswerRecord, ContactRecord, Recorder};
     use superblock_client_core::sync::Endpoint;
     use superblock_proof::{Prover, Update};
     use superblock_testkit::chains::build_history;
@@ -276,6 +321,8 @@ mod tests {
         super::{observer::Observer, peers::AddressBook},
         *,
     };
+
+    const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 
     fn create_traffic(prover: &Prover) -> SyncTraffic {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -290,7 +337,7 @@ mod tests {
     /// Returns the contacts at 100 us. Each exchange has a connection to `peer`, and its response takes 10 us.
     fn record_exchanges(peer: usize, exchanges: &[(Request, Option<Response>)]) -> Vec<ContactRecord> {
         let traffic = create_traffic(&build_history(10, 1));
-        let mut observer = StreamObserver::new(&traffic, &[0]);
+        let mut observer = StreamObserver::new(&traffic, &[0], &KEYS);
         for (serial, (request, response)) in (0..).zip(exchanges) {
             let connection = ConnectionId { endpoint: Endpoint { peer, replica: 0 }, serial };
             let batch = Request::Batch {
@@ -318,7 +365,22 @@ mod tests {
     }
 
     #[test]
-    fn admission_is_neither_an_answer_nor_a_timeout() {
+    fn ticket_of_an_entry_is_an_answer_with_its_tip() {
+        let traffic = create_traffic(&build_history(10, 1));
+        let mut observer = StreamObserver::new(&traffic, &[0], &KEYS);
+        let connection = ConnectionId { endpoint: Endpoint { peer: 1, replica: 0 }, serial: 0 };
+        let status = EntryStatus { tip: [7; 20], is_ready: true, ..EntryStatus::default() };
+        observer.observe_action(
+            &Action::Send { connection, request: encode(&StreamHello::default().to_request()) },
+            0,
+        );
+        observer.observe_input(&Input::Message(connection, &encode(&Response::Wait(status))), 10);
+        let expected = AnswerRecord { node: KEYS[1], time_us: 10, stated_tip: Some(([7; 20], true)) };
+        assert_eq!(traffic.answers.into_inner(), [expected]);
+    }
+
+    #[test]
+    fn admission_is_neither_a_claim_nor_a_timeout() {
         let wait = (Request::Claim, Some(Response::Wait(EntryStatus::default())));
         let contact = &record_exchanges(0, &[wait, (StreamHello::default().to_request(), None)])[0];
         assert_eq!(
@@ -331,7 +393,7 @@ mod tests {
     fn wait_ends_with_the_last_message_of_the_last_response() {
         let prover = build_history(200, 1);
         let traffic = create_traffic(&prover);
-        let mut observer = StreamObserver::new(&traffic, &[0]);
+        let mut observer = StreamObserver::new(&traffic, &[0], &KEYS);
         let connection = ConnectionId { endpoint: Endpoint { peer: 0, replica: 0 }, serial: 0 };
         let proof_request = Request::Proof { after_height: 0, before_height: 200, header_limit: 999 };
         for request in [proof_request.clone(), proof_request] {

@@ -1,0 +1,40 @@
+# Checking every node that answers
+
+**Problem.** Wallets verified the lighter side of a partition while they talked to the heavier one ([T69](bugs/t69-partition-hides-heavier-chain.md)), and no checker reported it.
+All three counted a node only after a request for its claim. No scenario and no simulation had a partition with monitors, and `audit/` checked only the floor for such wallets.
+
+**Decision.** Any reply of an honest, ready node binds the sync to the heaviest tip that the node has shown, or else to the lightest in its log. Only a fault that was injected into that node excuses it.
+
+| option | result |
+|---|---|
+| Excuse a node that missed the wallet's deadline for undrawn machines. | Rejected. It would have hidden the lighter tips in a burst, below. |
+| Bind the sync to each stated tip. | A false violation in the simulator: an entry left an orphaned branch, and the sync adopted an ancestor of its new tip. |
+| In `audit/`, go on guessing streams from their sizes. | Rejected: see [K45](bugs/k45-audit-guessed-streams.md). |
+| In the simulator, call a lighter tip wrong also after a lost packet or a fault of that machine. | Rejected, because no wallet can tell that from a staller. Such syncs are counted as `overruled_answer`. |
+
+A partition's tests are stricter: no sync may adopt less work than any ready node has, asked or not.
+
+## Other exemptions
+
+| was | is |
+|---|---|
+| The client's report supplied drawn peers that got no request. | It still adds them, but the traffic must show 8 asked peers. |
+| A node's previous tip excused a sync for ever. | For 5 s after the change. |
+| The floor was checked only with an unheard peer, and the marks only if there were any. | The floor is checked for each attested sync too, and each monitor's log for each honest key. Every scenario with monitors must run both checks. |
+| `audit/` skipped the floor for live peers once any stream had replied. | It reads the streams. |
+| A refusal was excused whenever no attestation arrived, or monitors were on a deep fork. | Not if an undisturbed honest entry could attest, or a machine that answered serves that fork. |
+
+The simulator still asks the client which keys it has drawn, because a request to an undrawn machine looks the same. A false answer gains little: the first 8 keys and any skipped one are checked regardless, and so is each reply.
+
+## What the checks found
+
+The scenario has 16 peers, 3 monitors and 2 entries, in five positions, with three runs at once on 3 cores. The simulator has random positions.
+
+| lighter tips | 0.5.0's wallet | first fix | with late marks and monitors |
+|---|---|---|---|
+| scenario, idle, of about 370 | 239 | 9 | 0 |
+| scenario, a burst of 200, of about 1,190 | 527 | 81 | 5 |
+| simulator | 393 of 2,400, with marks on both sides | 33 of 6,000, and some with no mark | 0 of 2,400 |
+
+- An unattested sync ignored the marks of the one monitor that it reached, and marks that came after the draw.
+- In a burst, the few nodes of the heavier side serve every phone's audit, and missed the deadline of an undrawn machine. The simulator has no CPU time, and did not show that.
