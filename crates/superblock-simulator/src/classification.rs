@@ -23,10 +23,12 @@ pub enum Classification {
     OverruledClaim,
     /// With a `supporter_count`, a ready machine of an honest peer has the tip, and answered for a timely one with a heavier chain.
     LaggingReplica,
+    /// The tip is lighter than that of an honest machine without a standing claim, which answered and then had a fault or lost a packet.
+    OverruledAnswer,
     /// The tip is hostile, and no honest peer with a heavier chain was timely or was heard.
     UnopposedTip,
     /// A violation of the first promise: the tip is lighter than that of an honest peer that could
-    /// answer in time, or than the stored chain.
+    /// answer in time, of any undisturbed honest and ready machine that answered, or than the stored chain.
     WrongTip,
     /// A violation of the second promise: the tip is lighter than an honest claim that arrived, and
     /// lacks the quorum of fresh supporters.
@@ -151,7 +153,12 @@ impl SyncPlan {
         });
         let mut honest_machines =
             self.roles.iter().filter(|role| role.is_honest()).flat_map(PeerRole::list_machines);
-        if adoption_check.keeps_first_promise() != Some(true) || adopted.facts.real_work < stored_work {
+        let mut heavier_answers = self.list_honest_answers(record);
+        heavier_answers.retain(|answer| is_heavier(&answer.chain.facts.tip));
+        if adoption_check.keeps_first_promise() != Some(true)
+            || adopted.facts.real_work < stored_work
+            || heavier_answers.iter().any(|answer| answer.is_undisturbed)
+        {
             Classification::WrongTip
         } else if adoption_check.keeps_second_promise() != Some(true) {
             Classification::UnsupportedTip
@@ -163,6 +170,8 @@ impl SyncPlan {
             Classification::UnsupportedSkip
         } else if !adoption_check.heavier_tips.is_empty() {
             Classification::OverruledClaim
+        } else if !heavier_answers.is_empty() {
+            Classification::OverruledAnswer
         } else if peers.iter().any(|peer| peer.is_honest && peer.is_timely) {
             Classification::LaggingReplica
         } else if honest_machines.any(|machine| [machine.initial_tip, machine.final_tip].contains(&tip)) {

@@ -5,6 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use superblock_chain::{BlockReference, ChainView, Hash};
 use superblock_proof::Prover;
 use superblock_testkit::chains::READABLE;
+use superblock_wire::message::{ShortHash, shorten_hash};
 
 use super::ChainFacts;
 
@@ -32,6 +33,10 @@ impl KnownChains {
 
     pub(super) fn find_chain(&self, tip_hash: &Hash) -> Option<&KnownChain> {
         self.0.get(tip_hash)
+    }
+
+    pub(super) fn find_stated_chain(&self, tip: &ShortHash) -> Option<&KnownChain> {
+        self.0.values().find(|chain| shorten_hash(&chain.facts.tip.hash) == *tip)
     }
 }
 

@@ -17,6 +17,7 @@
 //! ```
 
 mod alteration;
+mod answers;
 mod classification;
 pub mod costs;
 pub mod experiments;
@@ -54,7 +55,8 @@ pub use oracle::{ChainFacts, Oracle};
 pub use peer::{DatagramService, FOREVER, PeerContext, Responder, SimulatedPeer};
 pub use plan::{MachinePlan, PeerRole, SyncPlan};
 pub use record::{
-    DeliveredAttestation, DeliveredClaim, DeliveredComplaint, Exchange, PeerRecord, SyncRecord,
+    DeliveredAnswer, DeliveredAttestation, DeliveredClaim, DeliveredComplaint, Exchange, PeerRecord,
+    SyncRecord,
 };
 pub use setup::{ReplyFilter, SyncSetup};
 pub use timing::Timing;

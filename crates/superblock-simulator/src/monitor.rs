@@ -18,12 +18,14 @@ pub struct SimulatedMonitor {
     pub down_keys: Vec<usize>,
     /// Whether the adversary has its key. Only the classifier knows that.
     pub is_compromised: bool,
+    /// Whether `node` has an [`HonestFault`](super::HonestFault). Only the classifier knows that too.
+    pub has_fault: bool,
 }
 
 impl SimulatedMonitor {
     /// Returns a correct monitor that marks no peer.
     pub fn new(node: SimulatedPeer) -> Self {
-        Self { node, faulty_keys: Vec::new(), down_keys: Vec::new(), is_compromised: false }
+        Self { node, faulty_keys: Vec::new(), down_keys: Vec::new(), is_compromised: false, has_fault: false }
     }
 
     /// Returns a correct, ready monitor with the chain of `prover`.

@@ -21,8 +21,8 @@ use superblock_wire::{
 use tracing::trace;
 
 use super::{
-    DatagramService, DeliveredClaim, DeliveredComplaint, Exchange, PeerContext, PeerRecord, SyncRecord,
-    SyncSetup,
+    DatagramService, DeliveredAnswer, DeliveredClaim, DeliveredComplaint, Exchange, PeerContext, PeerRecord,
+    SyncRecord, SyncSetup,
     alteration::{is_round, unpack_requests},
     peer::skip_ranges,
     relay::{Relays, find_relay_datagram, find_relay_request},
@@ -275,15 +275,18 @@ impl Network<'_> {
         probability > 0.0 && self.random.random_bool(probability)
     }
 
-    fn is_datagram_lost(&mut self) -> bool {
-        self.setup.blocks_udp || self.random.random_bool(self.setup.loss_probability)
+    fn is_datagram_lost(&mut self, endpoint: Endpoint) -> bool {
+        let is_lost = !self.setup.blocks_udp && self.random.random_bool(self.setup.loss_probability);
+        self.records[endpoint.peer].lost_datagram_count += usize::from(is_lost);
+        is_lost || self.setup.blocks_udp
     }
 
     fn send_datagram(&mut self, endpoint: Endpoint, datagram: &[u8]) {
         assert!(datagram.len() <= MAXIMUM_DATAGRAM_SIZE, "the client sent {} bytes at once", datagram.len());
         let record = &mut self.records[endpoint.peer];
         record.packets.push((record.datagrams.len(), datagram.len()));
-        let departure_time = Some(self.occupy_uplink(datagram.len())).filter(|_| !self.is_datagram_lost());
+        let departure_time =
+            Some(self.occupy_uplink(datagram.len())).filter(|_| !self.is_datagram_lost(endpoint));
         split_bundle(datagram).for_each(|request| self.send_request(endpoint, request, departure_time));
     }
 
@@ -298,7 +301,7 @@ impl Network<'_> {
         trace!(now = ?self.now, ?endpoint, ?request, "datagram sent");
         let query_round_index = self.record_query(endpoint.peer, &request);
         if let Some((_, request)) = &relay_request {
-            self.relays.record_request(&mut self.records, self.now, request);
+            self.relays.record_request(&mut self.records, self.now, request, &self.machine);
         }
         self.records[endpoint.peer].datagrams.push((self.now, request.clone()));
         let Some(arrival_time) = departure_time.map(|time| time + peer.round_trip / 2) else { return };
@@ -341,7 +344,8 @@ impl Network<'_> {
 
     fn queue_reply(&mut self, time: Duration, reply: Reply) {
         let copy_count = 1 + usize::from(self.draw_event(self.setup.duplicate_probability));
-        for reply in iter::repeat_n(reply, if self.is_datagram_lost() { 0 } else { copy_count }) {
+        let is_lost = self.is_datagram_lost(reply.endpoint);
+        for reply in iter::repeat_n(reply, if is_lost { 0 } else { copy_count }) {
             self.replies.insert((time, self.reply_count), reply);
             self.reply_count += 1;
         }
@@ -381,9 +385,9 @@ impl Network<'_> {
         );
         let request: Request = decode(message).expect("the client encodes valid requests");
         let (time, relay_request) = (self.occupy_uplink(message.len()), find_relay_request(&request));
-        relay_request
-            .iter()
-            .for_each(|(_, request)| self.relays.record_request(&mut self.records, self.now, request));
+        relay_request.iter().for_each(|(_, request)| {
+            self.relays.record_request(&mut self.records, self.now, request, &self.machine)
+        });
         if let Request::Complaint(complaint) = &request {
             self.record_complaint(id.endpoint, complaint);
         }
@@ -471,11 +475,15 @@ impl Network<'_> {
         self.longest_queue_delay = self.longest_queue_delay.max(self.downlink_free_time - ready_time);
         self.filtered_count += 1;
         if !self.setup.reply_filter.is_passed(self.filtered_count - 1) {
+            self.records[endpoint.peer].lost_datagram_count += 1;
             return;
         }
         trace!(now = ?self.now, ?endpoint, kind = bytes.first(), length = bytes.len(), "datagram received");
         let record = &mut self.records[endpoint.peer];
         let reply = DatagramReply::decode(&bytes);
+        record
+            .answers
+            .extend(reply.iter().filter_map(|reply| DeliveredAnswer::from_datagram(endpoint.replica, reply)));
         record.byte_count += bytes.len();
         record.packets.push((request_index, bytes.len()));
         record.junk_byte_count += if reply.is_none() { bytes.len() } else { 0 };
@@ -534,6 +542,10 @@ impl Network<'_> {
             }
             Some(Content::Message { bytes: message, exchange_index, is_last }) => {
                 trace!(?now, connection = ?id, kind = message.first(), length = message.len(), "message received");
+                let answer = decode(&message)
+                    .ok()
+                    .and_then(|response| DeliveredAnswer::from_response(id.endpoint.replica, &response));
+                record.answers.extend(answer);
                 let exchange = &mut record.exchanges[exchange_index];
                 (exchange.end_time, exchange.is_answered) = (now, is_last);
                 let (request_time, request) = (exchange.start_time, &connection.exchanges[&exchange_index]);

@@ -84,6 +84,8 @@ pub struct SimulatedPeer {
     pub pauses: Vec<Range<Duration>>,
     /// The times, in order, at which no packet reaches or leaves it. Datagrams are lost, and TCP retransmits.
     pub partitions: Vec<Range<Duration>>,
+    /// Its side of a partition between the nodes; 0 by default. It relays only for that side. The client reaches every side.
+    pub side: usize,
     /// Selects its keys. By default, its index in the list does.
     pub key_index: Option<usize>,
     /// Whether the client knows its signing key; true by default. If not, it claims over Noise.
@@ -124,6 +126,7 @@ impl SimulatedPeer {
             outages: Vec::new(),
             pauses: Vec::new(),
             partitions: Vec::new(),
+            side: 0,
             key_index: None,
             is_signing_key_known: true,
             is_remembered: false,

@@ -69,7 +69,7 @@ impl PeerRole {
 /// One sync with what only the classifier may know about it.
 #[derive(Clone)]
 pub struct SyncPlan {
-    /// The sync.
+    /// The sync. Each of its entries that states one of `chains` is honest.
     pub setup: SyncSetup,
     /// One role per candidate.
     pub roles: Vec<PeerRole>,

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use superblock_chain::BlockReference;
 use superblock_client_core::sync::SyncOutcome;
-use superblock_wire::{Attestation, Claim, ClaimDetails, Request, datagram::DatagramRequest};
+use superblock_wire::{
+    Attestation, Claim, ClaimDetails, EntryStatus, Request, Response,
+    datagram::{DatagramReply, DatagramRequest},
+    message::{ShortHash, shorten_hash},
+};
 
 /// An authentic claim that the network delivered to the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +30,50 @@ impl DeliveredClaim {
     pub fn compute_tip(&self) -> BlockReference {
         let tip = &self.claim.tip;
         BlockReference { hash: tip.compute_hash(), height: tip.header.height, work: tip.header.work }
+    }
+}
+
+/// The tip in a machine's own reply that the network delivered to the client, whether or not that machine was drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DeliveredAnswer {
+    /// The machine that sent it.
+    pub replica: usize,
+    /// The tip.
+    pub tip: ShortHash,
+    /// Whether the machine vouched for it.
+    pub is_ready: bool,
+}
+
+impl DeliveredAnswer {
+    pub(super) fn from_claim(replica: usize, claim: &Claim) -> Self {
+        Self { replica, tip: shorten_hash(&claim.tip.compute_hash()), is_ready: claim.is_ready }
+    }
+
+    fn from_status(replica: usize, status: &EntryStatus) -> Self {
+        Self { replica, tip: status.tip, is_ready: status.is_ready }
+    }
+
+    pub(super) fn from_datagram(replica: usize, reply: &DatagramReply) -> Option<Self> {
+        match reply {
+            DatagramReply::Hello { status, .. } => Some(Self::from_status(replica, status)),
+            DatagramReply::Claim { signed, .. } => {
+                Some(Self::from_claim(replica, &signed.get_unverified_claim().0))
+            }
+            _ => None,
+        }
+    }
+
+    pub(super) fn from_response(replica: usize, response: &Response) -> Option<Self> {
+        match response {
+            Response::Hello(status) | Response::Wait(status) => Some(Self::from_status(replica, status)),
+            Response::Claim(claim) | Response::UnknownTip { claim, .. } => {
+                Some(Self::from_claim(replica, claim))
+            }
+            Response::SignedClaim { signed, .. } => {
+                Some(Self::from_claim(replica, &signed.get_unverified_claim().0))
+            }
+            _ => None,
+        }
     }
 }
 
@@ -75,6 +123,10 @@ pub struct PeerRecord {
     pub asked_time: Option<Duration>,
     /// The claims, in order.
     pub claims: Vec<DeliveredClaim>,
+    /// The tips in its own replies, those to hellos included, in order.
+    pub answers: Vec<DeliveredAnswer>,
+    /// The datagrams to it and from it that the client's link has dropped.
+    pub lost_datagram_count: usize,
     /// The connections that the client started.
     pub connection_count: usize,
     /// The datagrams that the client sent, lost ones included, each with its time.
@@ -101,6 +153,11 @@ pub struct PeerRecord {
 }
 
 impl PeerRecord {
+    /// Returns whether the client's link has dropped one of its packets, or reset one of its connections.
+    pub(super) fn has_loss(&self) -> bool {
+        self.lost_datagram_count > 0 || self.link_reset_count > 0 || !self.retransmission_delay.is_zero()
+    }
+
     /// Returns the heaviest tip that the machine `replica` has claimed.
     pub(super) fn find_heaviest_tip(&self, replica: usize) -> Option<BlockReference> {
         let claims = self.claims.iter().filter(|delivered| delivered.replica == replica);

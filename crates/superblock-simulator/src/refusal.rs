@@ -4,8 +4,11 @@
 use std::time::Duration;
 
 use superblock_checker::adoption::{CLAIM_WINDOW, ROUND_TIMEOUT, Support};
-use superblock_client_core::sync::{Transport, UndecidedReason};
-use superblock_wire::{Request, datagram::DatagramRequest};
+use superblock_client_core::sync::{Endpoint, Transport, UndecidedReason};
+use superblock_wire::{
+    Request,
+    datagram::{DatagramRequest, Nonce},
+};
 
 use super::{
     Classification, DeliveredAttestation, HonestFaultKind, MachinePlan, PeerRecord, SyncPlan, SyncRecord,
@@ -57,13 +60,37 @@ impl SyncPlan {
                 hashes.push(current_tip.unwrap_or(delivered.compute_tip()).hash);
             }
         }
+        hashes.extend(self.list_honest_answers(record).iter().map(|answer| answer.chain.facts.tip.hash));
         hashes.sort_unstable();
         hashes.dedup();
         hashes.iter().filter_map(|hash| self.chains.find_chain(hash)).collect()
     }
 
+    /// Returns whether `peer` is honest, has answered without a fault or a loss, and reaches a majority of ready monitors throughout.
+    fn can_attest(&self, record: &SyncRecord, peer: usize) -> bool {
+        let (setup, role, traffic) = (&self.setup, &self.roles[peer], &record.peers[peer]);
+        let is_available = |index: &usize| {
+            let (node, endpoint) =
+                (&setup.monitors[*index].node, Endpoint { peer: setup.peers.len() + index, replica: 0 });
+            let is_ready = |time| {
+                let claim = node.request_claim(setup.build_context(endpoint, time, 1, 0), Nonce::default());
+                claim.is_some_and(|(delay, signed)| {
+                    delay.is_zero() && signed.get_unverified_claim().0.is_ready
+                })
+            };
+            node.side == setup.peers[peer].side
+                && !setup.monitors[*index].has_fault
+                && [Duration::ZERO, record.elapsed].into_iter().all(is_ready)
+        };
+        role.is_honest()
+            && role.list_machines().iter().all(|machine| machine.fault.is_none())
+            && !traffic.answers.is_empty()
+            && !traffic.has_loss()
+            && 2 * (0..setup.monitors.len()).filter(is_available).count() > setup.monitors.len()
+    }
+
     /// Returns whether a drawn machine was unheard or unready, and the attestations of no majority arrived.
-    /// The client must have asked its first entries.
+    /// The client must have asked its first entries, and none may have been able to deliver them.
     fn is_unattested(&self, record: &SyncRecord) -> bool {
         let nodes = record.peers.iter().chain(&record.entries);
         let is_entry = |traffic: &&PeerRecord| {
@@ -71,7 +98,9 @@ impl SyncPlan {
                 || traffic.requests.iter().any(|request| matches!(request, Request::Attest(_)))
         };
         let mut claims = record.peers.iter().flat_map(|traffic| &traffic.claims);
+        let mut honest_entries = (0..self.roles.len()).filter(|peer| is_entry(&&record.peers[*peer]));
         !record.is_attested()
+            && !honest_entries.any(|peer| self.can_attest(record, peer))
             && nodes.filter(is_entry).count() >= self.roles.len().min(FIRST_ENTRY_COUNT)
             && (self.has_unheard_machine(record) || claims.any(|delivered| !delivered.claim.is_ready))
     }
@@ -185,13 +214,19 @@ impl Refusal<'_> {
     }
 
     /// Returns whether at most half of the monitors have attested a tip that has no more work than the honest chain, and forks
-    /// from it at most k deep. An attestation names no deeper fork point, at which an affordable audit could start.
+    /// from it at most k deep or is the tip of an honest machine that has answered. An attestation names no deeper fork point,
+    /// at which an affordable audit could start, but such a machine can show it.
     fn is_below_floor(&self) -> bool {
+        let answers = self.plan.list_honest_answers(self.record);
+        let is_served = |chain: &KnownChain| {
+            answers.iter().any(|answer| answer.is_undisturbed && answer.chain.facts.tip == chain.facts.tip)
+                && !self.honest.is_in_close_race(chain)
+        };
         let is_beaten = |delivered: &DeliveredAttestation| {
             let chain = self.plan.chains.find_chain(&delivered.attestation.claim.tip.compute_hash());
             chain.is_some_and(|chain| {
                 chain.facts.tip.work <= self.honest.facts.real_work
-                    && self.honest.contains_block(&chain.read_stable_block())
+                    && (self.honest.contains_block(&chain.read_stable_block()) || is_served(chain))
             })
         };
         let monitors = 0..self.record.monitors.len();

@@ -7,7 +7,7 @@ use std::{
 
 use rand::Rng;
 use rand_pcg::Pcg64Mcg;
-use superblock_client_core::sync::Endpoint;
+use superblock_client_core::sync::{Endpoint, SyncMachine};
 use superblock_responder::split_body;
 use superblock_testkit::adversary::{Action, AttestationFault, RelayFault};
 use superblock_wire::{
@@ -124,14 +124,21 @@ impl<'a> Relays<'a> {
         }
     }
 
-    /// Records that the client sends `request`, which asks each peer that it names.
-    pub fn record_request(&mut self, records: &mut [PeerRecord], now: Duration, request: &RelayRequest) {
+    /// Records that the client sends `request`, which asks each drawn peer that it names.
+    pub fn record_request(
+        &mut self,
+        records: &mut [PeerRecord],
+        now: Duration,
+        request: &RelayRequest,
+        machine: &SyncMachine,
+    ) {
         self.requests.entry(request.nonce).or_insert(SentRequest {
             time: now,
             replicas: BTreeMap::new(),
             chunks: BTreeMap::new(),
         });
-        for peer in request.peers.iter().filter_map(|prefix| self.setup.find_peer(prefix)) {
+        let peers = request.peers.iter().filter_map(|prefix| self.setup.find_peer(prefix));
+        for peer in peers.filter(|peer| machine.is_drawn(Endpoint { peer: *peer, replica: 0 })) {
             records[peer].asked_time.get_or_insert(now);
         }
     }
@@ -139,13 +146,17 @@ impl<'a> Relays<'a> {
     /// Returns the claim of one machine and its delay. Nodes are half as far from each other as from the client.
     fn fetch_claim(
         &mut self,
+        relay: Endpoint,
         endpoint: Endpoint,
         now: Duration,
         nonce: Nonce,
     ) -> Option<(Duration, SignedClaim)> {
         let machine = self.setup.get_machine(endpoint);
         let arrival_time = now + machine.round_trip / 4;
-        if machine.datagrams != DatagramService::Answered || !machine.is_reachable(arrival_time) {
+        if machine.datagrams != DatagramService::Answered
+            || !machine.is_reachable(arrival_time)
+            || machine.side != self.setup.get_machine(relay).side
+        {
             return None;
         }
         let time = machine.draw_service_time(arrival_time, &mut self.random);
@@ -183,7 +194,7 @@ impl<'a> Relays<'a> {
         let index = setup.find_monitor(prefix).expect("the client asks only for listed monitors");
         let peer = setup.peers.len() + index;
         let mut fetch_claim = |time| {
-            self.fetch_claim(Endpoint { peer, replica: 0 }, time, nonce)
+            self.fetch_claim(relay, Endpoint { peer, replica: 0 }, time, nonce)
                 .filter(|(delay, _)| *delay <= RELAY_TIMEOUT)
         };
         let Some((delay, signed)) = fetch_claim(now) else {
@@ -240,7 +251,7 @@ impl<'a> Relays<'a> {
             } else {
                 let replicas = 0..=setup.peers[peer].replicas.len();
                 let claims = replicas.filter_map(|replica| {
-                    Some((replica, self.fetch_claim(Endpoint { peer, replica }, now, nonce)?))
+                    Some((replica, self.fetch_claim(relay, Endpoint { peer, replica }, now, nonce)?))
                 });
                 claims.min_by_key(|(_, (delay, _))| *delay)
             };

@@ -34,7 +34,8 @@ impl Trial {
     /// Returns a monitor that is dead, unready, lagging or current. It has most of the marks in `detected_keys`.
     fn draw_correct_monitor(&self, detected_keys: &[usize], random: &mut impl Rng) -> SimulatedMonitor {
         let (lagging, current) = (self.draw_lagging_chain(random), self.draw_current_chain(random));
-        let node = match random.random_range(0..20) {
+        let case = random.random_range(0..20);
+        let node = match case {
             0 => SimulatedPeer::new_silent(),
             1 => SimulatedPeer::from_syncing_prover(&lagging.prover),
             2 => SimulatedPeer::from_prover(&lagging.prover),
@@ -47,7 +48,12 @@ impl Trial {
         };
         let keys = Vec::from_iter(detected_keys.iter().copied().filter(|_| random.random_bool(0.95)));
         let (faulty_keys, down_keys) = keys.into_iter().partition(|_| random.random_bool(0.3));
-        SimulatedMonitor { faulty_keys, down_keys, ..SimulatedMonitor::new(node) }
+        SimulatedMonitor {
+            faulty_keys,
+            down_keys,
+            has_fault: matches!(case, 5 | 6),
+            ..SimulatedMonitor::new(node)
+        }
     }
 
     /// Returns a monitor with a hostile, stale, huge or current tip. It marks `honest_keys`, or nobody.

@@ -245,7 +245,10 @@ impl ForksReport {
             error!(trial = finding.trial, sync = finding.sync, kind, tally.blamed_honest_count, "violation");
         } else if matches!(
             classification,
-            Classification::NeedlessRefusal | Classification::OverruledClaim | Classification::LaggingReplica
+            Classification::NeedlessRefusal
+                | Classification::OverruledClaim
+                | Classification::OverruledAnswer
+                | Classification::LaggingReplica
         ) {
             let monitor_count = sync.setup.monitors.len();
             debug!(trial = finding.trial, sync = finding.sync, kind, monitor_count, "notable sync");

@@ -192,6 +192,11 @@ impl fmt::Display for ForksReport {
             "Adopted tips of a lagging replica, whose peer had a heavier one: {}.",
             total.get_count(Classification::LaggingReplica)
         )?;
+        writeln!(
+            formatter,
+            "Adopted tips below an undrawn honest machine's, which then had a fault or lost a packet: {}.",
+            total.get_count(Classification::OverruledAnswer)
+        )?;
         writeln!(formatter, "Panics and spins: {}.", total.get_count(Classification::Panic))?;
         for (kind, findings) in &self.findings {
             let findings: Vec<String> = findings

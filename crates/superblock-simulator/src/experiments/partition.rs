@@ -1,12 +1,13 @@
-//! The headers that phones download during and after a deep partition.
+//! The tips that phones adopt during and after a deep partition, and the headers that they download.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use indicatif::ProgressBar;
 use rand::{Rng, seq::SliceRandom};
 use rayon::prelude::*;
 use serde::Serialize;
 use strum::VariantArray;
+use superblock_client_core::sync::Transport;
 use superblock_proof::Prover;
 use superblock_testkit::{
     branch::mine_branch,
@@ -16,9 +17,9 @@ use superblock_testkit::{
 
 use super::summary::{Outcome, OutcomeSummary, format_summaries};
 use crate::{
-    ChainFacts, KnownChains, PeerRole, SimulatedPeer, SyncPlan, SyncSetup,
-    phone::run_plan,
-    random::{derive_random, draw_duration},
+    ChainFacts, KnownChains, PeerRole, SimulatedMonitor, SimulatedPeer, SyncPlan, SyncSetup,
+    phone::{SyncRun, run_plan},
+    random::{derive_random, draw_duration, draw_element, draw_log_uniform},
     watchdog::watch_sync,
 };
 
@@ -29,6 +30,11 @@ pub const WORK_RATIOS: [f64; 4] = [1.1, 1.3, 1.5, 2.3];
 /// The number of rows of a report.
 pub const PARTITION_ROW_COUNT: usize = WORK_RATIOS.len() * Phase::VARIANTS.len();
 const PEER_COUNT: usize = 20;
+const MONITOR_COUNT: usize = 3;
+/// With monitors, the peers on the losing side.
+const LOSING_PEER_COUNTS: [usize; 4] = [2, 7, PEER_COUNT - 7, PEER_COUNT - 2];
+/// The sides of the listed entries. The winning side is 1.
+const ENTRY_SIDES: [&[usize]; 4] = [&[], &[0, 0], &[0, 1], &[1, 1]];
 
 /// Which sides a phone reaches, and when.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display, VariantArray)]
@@ -43,6 +49,56 @@ pub enum Phase {
     /// All peers are on the winning side.
     #[strum(to_string = "after")]
     After,
+    /// During the partition, 3 monitors and the entries are on random sides. The monitors of the larger side have marked the other's peers.
+    #[strum(to_string = "monitors, idle")]
+    MonitoredIdle,
+    /// The same, and each node reports a load but admits at once.
+    #[strum(to_string = "monitors, busy")]
+    MonitoredBusy,
+    /// The same, and each node admits only after a random wait of up to 8 s.
+    #[strum(to_string = "monitors, queued")]
+    MonitoredQueued,
+}
+
+impl Phase {
+    fn has_monitors(self) -> bool {
+        !matches!(self, Self::During | Self::Healing | Self::After)
+    }
+
+    fn draw_node(self, chain: &Arc<Prover>, side: usize, random: &mut impl Rng) -> SimulatedPeer {
+        let node = match self {
+            Self::MonitoredBusy => SimulatedPeer::from_queue(chain, |_, _| Duration::ZERO),
+            Self::MonitoredQueued => {
+                let admission_time = draw_duration(random, 0..=8000);
+                SimulatedPeer::from_queue(chain, move |now, _| admission_time.saturating_sub(now))
+            }
+            _ => SimulatedPeer::from_prover(chain),
+        };
+        let side = if self.has_monitors() { side } else { 0 };
+        SimulatedPeer { round_trip: draw_duration(random, 50..=150), side, ..node }
+    }
+
+    /// Adds the monitors and the entries to `setup`, whose peers are on the sides of `chains`, and draws the client's carrier.
+    fn draw_roles(self, setup: &mut SyncSetup, chains: &[Arc<Prover>; 2], random: &mut impl Rng) {
+        let winning_count = random.random_range(0..=MONITOR_COUNT);
+        for side in (0..MONITOR_COUNT).map(|index| usize::from(index < winning_count)) {
+            let mut down_keys =
+                Vec::from_iter((0..PEER_COUNT).filter(|peer| setup.peers[*peer].side != side));
+            // A monitor that hears at most half of the peers suspects its own link.
+            if 2 * down_keys.len() >= PEER_COUNT {
+                down_keys.clear();
+            }
+            let node = Self::MonitoredIdle.draw_node(&chains[side], side, random);
+            setup.monitors.push(SimulatedMonitor { down_keys, ..SimulatedMonitor::new(node) });
+        }
+        let entry_sides = draw_element(random, &ENTRY_SIDES).iter();
+        setup.entries = entry_sides.map(|side| self.draw_node(&chains[*side], *side, random)).collect();
+        setup.options.has_used_datagrams = setup.stored.is_some();
+        setup.blocks_udp = random.random_bool(0.2);
+        if setup.blocks_udp && random.random() {
+            (setup.options.transport, setup.options.has_used_datagrams) = (Transport::Streams, false);
+        }
+    }
 }
 
 /// The result for one ratio and phase.
@@ -108,6 +164,10 @@ impl Partition {
             Phase::During => (random.random(), PEER_COUNT / 2),
             Phase::Healing => (1.0, random.random_range(1..PEER_COUNT)),
             Phase::After => (1.0, 0),
+            _ => {
+                let block_count = draw_log_uniform(random, 1..=LOSING_BLOCK_COUNT);
+                (block_count as f64 / LOSING_BLOCK_COUNT as f64, draw_element(random, &LOSING_PEER_COUNTS))
+            }
         };
         let chains = [0, 1].map(|side| self.build_earlier_chain(side, progress));
         let mut peer_sides: Vec<usize> =
@@ -121,13 +181,13 @@ impl Partition {
             }
             _ => None,
         };
-        let peers = peer_sides.iter().map(|side| SimulatedPeer {
-            round_trip: draw_duration(random, 50..=150),
-            ..SimulatedPeer::from_prover(&chains[*side])
-        });
+        let peers = peer_sides.iter().map(|side| phase.draw_node(&chains[*side], *side, random));
         let setup = SyncSetup::new(&chains[1], peers.collect());
-        let setup =
+        let mut setup =
             SyncSetup { stored: stored.as_deref().map(build_stored_chain), seed: random.random(), ..setup };
+        if phase.has_monitors() {
+            phase.draw_roles(&mut setup, &chains, random);
+        }
         let roles = peer_sides.iter().map(|side| PeerRole::new_honest(chains[*side].tip())).collect();
         let mut known_chains = KnownChains::default();
         chains
@@ -136,6 +196,16 @@ impl Partition {
             .for_each(|chain| known_chains.insert_chain(chain, self.measure_chain(chain)));
         SyncPlan { setup, roles, chains: Arc::new(known_chains) }
     }
+}
+
+/// Returns whether a sync adopted less work than any peer has, asked or not, other than a recent block of that peer's chain.
+fn has_lighter_tip((plan, record): &SyncRun) -> bool {
+    let Some(Ok(adopted)) = record.as_ref().map(|record| &record.outcome.result) else { return false };
+    plan.roles.iter().flat_map(PeerRole::list_machines).any(|machine| {
+        let chain = plan.chains.find_chain(&machine.initial_tip.hash);
+        machine.initial_tip.work > adopted.tip().work
+            && !chain.is_some_and(|chain| chain.has_recent_block(&adopted.tip()))
+    })
 }
 
 /// Runs `sync_count` syncs for each ratio and phase on a chain of `block_count` blocks, and advances
@@ -155,7 +225,9 @@ pub fn run_partition(
                     progress.inc(1);
                     let plan = partition.build_sync(phase, index);
                     let run = watch_sync(row_index, index, || run_plan(plan));
-                    Outcome::new(index as usize, &run, |record| record.outcome.header_count as f64)
+                    let outcome =
+                        Outcome::new(index as usize, &run, |record| record.outcome.header_count as f64);
+                    outcome.with_lighter_tip(phase.has_monitors() && has_lighter_tip(&run))
                 });
                 PartitionRow { work_ratio, phase, headers: OutcomeSummary::new(outcomes.collect()) }
             })

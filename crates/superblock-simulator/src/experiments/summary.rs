@@ -41,6 +41,11 @@ impl Outcome {
             !is_expected || classification.is_violation() || plan.count_blamed_honest_peers(record) > 0;
         Self { index, classification, is_wrong, refusal_code, value: measure_value(record) }
     }
+
+    /// Counts the sync as wrong if `is_lighter`, whomever it has asked.
+    pub fn with_lighter_tip(self, is_lighter: bool) -> Self {
+        Self { is_wrong: self.is_wrong || is_lighter, ..self }
+    }
 }
 
 /// The outcomes of some syncs, refused ones included.

@@ -306,6 +306,9 @@ fn the_classifier_excuses_an_unasked_peer_only_for_the_marks_of_a_majority() {
     sync.setup.monitors =
         vec![SimulatedMonitor { down_keys: vec![0], is_compromised: true, ..fork_monitor }; 3];
     let mut record = sync.setup.run_sync();
+    // The planted peer has answered and withholds its proof, which no honest peer without a fault does.
+    assert_eq!(sync.classify_sync(&record), Classification::WrongTip);
+    (record.peers[0].answers, record.peers[0].claims) = Default::default();
     assert_eq!((record.count_asked_peers(), sync.classify_sync(&record)), (9, Classification::UnopposedTip));
     record.attestations.retain(|delivered| delivered.monitor == 0);
     assert_eq!(sync.classify_sync(&record), Classification::WrongTip);
@@ -326,4 +329,19 @@ fn a_refusal_for_the_monitors_needs_its_cause() {
     assert_eq!(classify_refusals(&sync), [Classification::NeedlessRefusal; 2]);
     sync.setup.monitors[..2].fill(SimulatedMonitor::new(SimulatedPeer::new_silent()));
     assert_eq!(classify_refusals(&sync), [Classification::UnattestedRefusal, Classification::FloorRefusal]);
+}
+
+#[test]
+fn the_classifier_finds_a_planted_lighter_tip_after_the_answer_of_an_undrawn_entry() {
+    let trial = build_fork_trial();
+    let mut sync = plant_dead_peer(&trial, 7);
+    (sync.setup.monitors, sync.setup.entries) =
+        (Vec::new(), vec![SimulatedPeer::from_prover(&trial.honest.prover)]);
+    sync.setup = sync.setup.with_supporter_count(None);
+    let (mut record, fork_tip) = (sync.setup.run_sync(), trial.adversaries[0].facts[0].tip);
+    assert_eq!(sync.classify_adoption(&record, fork_tip), Classification::WrongTip);
+    record.entries[0].lost_datagram_count = 1;
+    assert_eq!(sync.classify_adoption(&record, fork_tip), Classification::OverruledAnswer);
+    (record.entries[0].answers, record.entries[0].claims) = Default::default();
+    assert_eq!(sync.classify_adoption(&record, fork_tip), Classification::UnopposedTip);
 }
