@@ -31,7 +31,7 @@ def read_corrected_records(path: Path, clock_offset: float) -> Iterator[Json]:
     """Subtracts `clock_offset`, the seconds by which the writing machine's clock was ahead, from every time."""
     for record in read_records(path):
         for link in record.get("links", []):
-            for name in ("packets", "entry_packets", "relay_datagrams", "claim_datagrams"):
+            for name in ("packets", "entry_packets", "relay_datagrams", "claim_datagrams", "statuses"):
                 for entry in link.get(name, []):
                     entry[0] -= clock_offset
         yield record | {name: record[name] - clock_offset for name in ("time", "start", "end") if name in record}

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from .answers import check_answering_nodes
 from .block_tree import Block
 from .evidence import Evidence, Report
 from .honest_peers import check_honest_peers, list_contacts
@@ -109,6 +110,7 @@ def check_adoption(evidence: Evidence, report: Report, call: Json, highest_refer
         is_stable = stable_tip == suffix_parent or (may_be_deeper and tree.contains_block(suffix_parent, stable_tip))
         report.check_promise("stable_tip_is_k_deep", is_stable, call)
     check_honest_peers(evidence, report, call, real_work)
+    check_answering_nodes(evidence, report, call, real_work)
     for node, contact in list_contacts(evidence, call).items():
         peer = peers.get(node, {})
         claims = filter(None, map(tree.find_block, filter(None, [peer.get("tip"), *contact.delivered_tips])))

@@ -24,7 +24,8 @@ class Evidence:
         self.records: dict[str, list[Json]] = defaultdict(list)
         for record in records:
             self.records[record["type"]].append(record)
-        self.records["call"] = [add_relayed_traffic(network.genesis_hash, call) for call in self.records["call"]]
+        for kind in ("call", "monitored_call"):
+            self.records[kind] = [add_relayed_traffic(network.genesis_hash, call) for call in self.records[kind]]
         self.mined_blocks = [event for event in self.records["event"] if event["message"] == "block_mined"]
         self.tree = BlockTree(network, history_url, self.mined_blocks)
         self.peers = {peer["node"]: peer for peer in self.records["peer"]}

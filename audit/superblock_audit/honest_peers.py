@@ -30,7 +30,7 @@ class Contact:
     is_in_time: bool
     """The node exceeded no timeout. That includes one for which the wallet stopped waiting early."""
     delivered_tips: list[Json]
-    """An honest node's claims that reached the wallet by datagram before the decision."""
+    """An honest node's claims that reached the wallet before the decision."""
 
 
 def measure_longest_wait(packets: Sequence[Packet], end_time: float) -> float:
@@ -97,7 +97,7 @@ def has_missed_window(packets: Sequence[Packet], end_time: float) -> bool:
 
 def has_only_sync_traffic(call: Json) -> bool:
     """Returns whether no query about a payment follows the decision of `call`."""
-    return not call["transaction_id"] and not call["sync"].get("sends")
+    return not call.get("transaction_id") and not call["sync"].get("sends")
 
 
 def compute_decision_time(call: Json) -> float:
@@ -123,7 +123,7 @@ def list_contacts(evidence: Evidence, call: Json) -> dict[str, Contact]:
             has_answered=bool(reply_times) and reply_times[0] < answer_deadline,
             is_in_time=not has_missed_window(packets, call["end"])
             and (longest_wait < ROUND_SECONDS or not reply_times)
-            # The relay cannot see that the end of an encrypted response is missing.
+            # The relay does not track whether the end of a response is missing.
             and not link["is_cut"]
             and not evidence.is_impaired(link["node"], call),
             delivered_tips=[tip for time, tip in delivered_tips if time + TOLERANCE_SECONDS < decision_time],
@@ -173,9 +173,8 @@ def check_honest_peers(evidence: Evidence, report: Report, call: Json, real_work
 
 def check_windows(evidence: Evidence, report: Report, call: Json) -> None:
     """Before a tip is adopted, each silent honest node has had its window."""
-    claimants = {get_key(peer["peer"]) for peer in call["sync"]["peers"] if peer["tip"]}
     for link in call["links"] if has_only_sync_traffic(call) else []:
         node, packets = link["node"], link["packets"]
-        if packets and node in evidence.honest_nodes - claimants and all(event != "reply" for _, event, *_ in packets):
+        if packets and node in evidence.honest_nodes and all(event != "reply" for _, event, *_ in packets):
             has_window = has_missed_window(packets, call["end"])
             report.check_promise("silent_peer_had_its_window", has_window, {"node": node, **call})

@@ -1,5 +1,6 @@
-"""The third promise. The relays and the nodes' logs say who was unheard and what the floor was, never the client."""
+"""The syncs with monitors. The relays and the nodes' logs say who answered and what the floor was, never the client."""
 
+from .answers import check_answering_nodes
 from .client_checks import has_valid_chain
 from .evidence import Evidence, Report
 from .honest_peers import has_work_of
@@ -13,28 +14,28 @@ def has_stream_reply(link: Json) -> bool:
 
 
 def list_unheard_nodes(evidence: Evidence, call: Json) -> list[str]:
-    """Returns the peers that were asked for a claim by datagram, and of which none can have arrived."""
+    """Returns the peers that were asked for a claim and gave none. Any reply on a stream can refute a hostile one."""
     links = call["links"]
     asked = {link["node"] for link in links if link["has_claim_request"]}
-    heard = {link["node"] for link in links if link["claim_datagrams"] or has_stream_reply(link)}
+    heard = {link["node"] for link in links if link["claim_datagrams"]}
+    heard |= {link["node"] for link in links if has_stream_reply(link)} - evidence.honest_nodes
     for source in links:
         for link, _, tip in list_relay_events(evidence.network.genesis_hash, links, source):
             (heard if tip else asked).add(link["node"])
-    # Noise hides what a stream has relayed, but no claim of a dead node can be among that.
-    has_hidden_replies = any(map(has_stream_reply, links))
-    return [node for node in asked - heard if not has_hidden_replies or evidence.is_dead(node, call)]
+    return sorted(asked - heard)
 
 
 def check_floor(evidence: Evidence, report: Report) -> None:
     for call in evidence.records["monitored_call"]:
         sync, correct_monitors = call["sync"], evidence.honest_nodes.intersection(call["monitors"])
         report.counts[f"syncs with monitors: {sync.get('reason') or sync.get('status', 'failed')}"] += 1
-        if not sync.get("tip") or 2 * len(correct_monitors) <= len(call["monitors"]):
+        if not sync.get("tip"):
             continue
-        if unheard_nodes := list_unheard_nodes(evidence, call):
-            claimants = [evidence.peers[get_key(peer["peer"])] for peer in sync["peers"] if peer["tip"] == sync["tip"]]
-            is_valid = evidence.tree.find_block(sync["tip"]) or any(map(has_valid_chain, claimants))
-            real_work = int(sync["tip"]["work"]) if is_valid else 0
+        claimants = [evidence.peers[get_key(peer["peer"])] for peer in sync["peers"] if peer["tip"] == sync["tip"]]
+        is_valid = evidence.tree.find_block(sync["tip"]) or any(map(has_valid_chain, claimants))
+        real_work = int(sync["tip"]["work"]) if is_valid else 0
+        check_answering_nodes(evidence, report, call, real_work)
+        if 2 * len(correct_monitors) > len(call["monitors"]) and (unheard_nodes := list_unheard_nodes(evidence, call)):
             is_kept = any(
                 state["is_ready"] and has_work_of(evidence, sync["tip"], real_work, state)
                 for monitor in correct_monitors

@@ -23,6 +23,8 @@ from functools import partial
 from pathlib import Path
 from typing import TextIO
 
+from superblock_verifier.consensus import Network
+
 from .records import REQUEST_ERRORS, SEND_BYTES, Json, encode_payment, fetch_bytes, fetch_json, get_key
 from .relay import LinkFault, Relay
 
@@ -55,6 +57,11 @@ class Settings:
     offline_states: list[Path]
     wallet_count: int
     payment_interval: float = 0.25
+
+
+def read_private_key(node: Json) -> bytes:
+    """Reads the key file that the command of `node` names."""
+    return bytes.fromhex(Path(node["command"][node["command"].index("--key-file") + 1]).read_text())
 
 
 def run_process(command: list[str], timeout: float) -> Json:
@@ -95,10 +102,15 @@ class Recorder:
         self._id = uuid.uuid4().hex[:8]
         self._honest = [node for node in settings.nodes if node["role"] == "honest"]
         self._hostile = [node for node in settings.nodes if node["role"] == "hostile"]
+        self._genesis_hash = Network.read_file(settings.network_path).genesis_hash
+        self._private_keys = {get_key(node["peer"]): read_private_key(node) for node in settings.nodes}
         self._transaction_ids: list[str] = []
         self._history_ids: list[str] = []
         self._recorded_ids: set[str] = set()
         self._proven_hashes: set[str] = set()
+
+    def _create_relay(self, peer: str, fault: LinkFault) -> Relay:
+        return Relay(peer, fault, self._genesis_hash, self._private_keys[get_key(peer)])
 
     def run_until_stopped(self) -> None:
         for node in self._settings.nodes:
@@ -196,10 +208,12 @@ class Recorder:
             hostile = self._hostile
             if kind not in ("address_book", "payer", "outnumbered"):
                 hostile = random.sample(hostile, min(random.randint(0 if honest else 1, 8 - len(honest)), len(hostile)))
-            relays = [Relay(node["peer"], LinkFault()) for node in hostile]
+            relays = [self._create_relay(node["peer"], LinkFault()) for node in hostile]
             for node in honest:
                 is_faulty = random.random() < LINK_FAULT_PROBABILITY[kind]
-                relays.append(Relay(node["peer"], random.choice(LINK_FAULTS) if is_faulty else LinkFault()))
+                relays.append(
+                    self._create_relay(node["peer"], random.choice(LINK_FAULTS) if is_faulty else LinkFault())
+                )
             origin = random.choices(["stored", "new", "offline"], [6, 2, 2 if self._settings.offline_states else 0])[0]
             origin = "stored" if kind == "payer" else origin
             wallet = f"{self._id}-{index}" + ("" if origin == "stored" else f"-{call_index}")
@@ -213,7 +227,7 @@ class Recorder:
         network = tomllib.loads(text)
         monitors = sorted(set(map(get_key, network["roles"]["monitors"])))
         while not self.stop_event.wait(random.uniform(0, 2)):
-            relays = [Relay(peer, LinkFault()) for peer in network["peers"]]
+            relays = [self._create_relay(peer, LinkFault()) for peer in network["peers"]]
             sync = run_with_roles([str(self._settings.executable), "sync", "--json"], relays, text, network_path)
             fields = asyncio.run_coroutine_threadsafe(sync, self._relay_loop).result()
             fields |= {"sync": json.loads(fields.pop("stdout") or "{}"), "monitors": monitors}
@@ -236,7 +250,7 @@ class Recorder:
         """All links have the same fault, so that a send can also fail before or after its transaction has left."""
         body, path, fault = f"send {uuid.uuid4()}", state_path.with_suffix(".transaction"), random.choice(SEND_FAULTS)
         path.write_bytes(encode_payment(body, SEND_BYTES))
-        relays = [Relay(node["peer"], fault) for node in self._honest + self._hostile]
+        relays = [self._create_relay(node["peer"], fault) for node in self._honest + self._hostile]
         arguments = ["send", f"--file={path}", "--first-attempt", "--timeout=6s"]
         fields, result = self._run_command(arguments, state_path, relays, 0.2)
         self._write_record("send", body=body, result=result, **fields)
@@ -283,7 +297,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--executable", type=Path, required=True, help="the superblock command")
     parser.add_argument("--network", type=Path, required=True, help="a network file that lists every node")
-    parser.add_argument("--nodes", type=Path, required=True, help="role, peer and http of each node, as in devnet.json")
+    parser.add_argument("--nodes", type=Path, required=True, help="each node as in devnet.json; its key file is read")
     parser.add_argument("--offline-state", type=Path, action="append", default=[], help="an old wallet state file")
     parser.add_argument("--wallets", type=int, default=48, help="concurrent wallets; each makes up to 1 call a second")
     parser.add_argument(

@@ -1,4 +1,4 @@
-"""The peers that a wallet asked through other nodes, and the claims that reached it by datagram."""
+"""The peers that a wallet asked through other nodes, and the claims that reached it."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -8,13 +8,10 @@ from superblock_verifier.consensus import InvalidProofError, compute_hash
 from superblock_verifier.datagram import Claim, read_claim, verify_claim_reply
 from superblock_verifier.encoding import Reader
 
-from .records import Json, get_key
-from .relay import CLAIM_REPLY, DATAGRAM_CHANNEL, HEADER_BYTES, RELAY_REQUEST
+from .records import Json
+from .relay import CLAIM_REPLY, COOKIE_BYTES, DATAGRAM_CHANNEL, HEADER_BYTES, NONCE_BYTES, RELAY_REQUEST
 
-COOKIE_BYTES = KEY_PREFIX_BYTES = 8
-NONCE_BYTES = 16
-# The observed size of a relay request on a stream, without its key prefixes.
-STREAM_RELAY_BYTES = 48
+KEY_PREFIX_BYTES = 8
 
 
 def convert_claim(claim: Claim) -> Json:
@@ -71,17 +68,6 @@ def list_relay_events(
                     yield named[position], time, convert_claim(claim)
 
 
-def has_stream_relay_request(link: Json, peer_count: int) -> bool:
-    """Returns whether the node first answered on a stream, and got a request there with the size for `peer_count`.
-
-    The size for one peer is also that of a request for a proof.
-    """
-    channel = next((channel for _, event, _, channel in link["packets"] if event == "reply"), DATAGRAM_CHANNEL)
-    expected = ("request", STREAM_RELAY_BYTES + KEY_PREFIX_BYTES * peer_count, channel)
-    has_request = any(tuple(packet[1:]) == expected for packet in link["packets"])
-    return peer_count > 1 and channel != DATAGRAM_CHANNEL and has_request
-
-
 def add_relayed_traffic(genesis_hash: bytes, call: Json) -> Json:
     """Returns `call` with each relayed request and claim in the link of its peer, and the claims in `relayed_tips`."""
     links = [link | {"packets": list(link["packets"]), "relayed_tips": []} for link in call["links"]]
@@ -89,18 +75,6 @@ def add_relayed_traffic(genesis_hash: bytes, call: Json) -> Json:
         for link, time, tip in list_relay_events(genesis_hash, links, source):
             link["packets"].append((time, "reply" if tip else "request", 0, DATAGRAM_CHANNEL))
             link["relayed_tips"] += [(time, tip)] if tip else []
-    # Noise hides a relay request. If a node answered only there, it may have relayed each claim that the wallet
-    # reports, at any time. A reported claim adds to what the wallet must respect, and is checked against the logs.
-    hidden_times = []
-    for link in call["links"]:
-        reply_times = [time for time, event, _, channel in link["packets"] if event == "reply" and channel]
-        is_only_noise = sum(event == "reply" for _, event, *_ in link["packets"]) == len(reply_times)
-        is_only_noise &= not link.get("has_data_datagram")
-        may_relay = is_only_noise or has_stream_relay_request(link, len(links) - 1)
-        hidden_times += reply_times if may_relay or call["sync"].get("carrier") == "tcp" else []
-    claimants = {get_key(peer["peer"]) for peer in call["sync"].get("peers", []) if peer["tip"]}
     for link in links:
-        for time in (min(hidden_times), max(hidden_times)) if hidden_times and link["node"] in claimants else ():
-            link["packets"] += [(time, event, 0, DATAGRAM_CHANNEL) for event in ("request", "reply")]
         link["packets"].sort(key=lambda packet: packet[0])
     return call | {"links": links}

@@ -49,3 +49,13 @@ def test_adoption_without_a_running_monitor_is_reported(monitored_run: RecordedR
     marker = {"type": "event", "message": "kill", "time": call["start"] - 0.001}
     recording.records += [marker | {"node": monitor} for monitor in call["monitors"]]
     assert PROMISE in recording.check_promises().violations
+
+
+def test_tip_below_an_undrawn_entrys_is_reported(monitored_run: RecordedRun) -> None:
+    recording = Recording(*monitored_run)
+    assert "work_of_every_answering_node" not in recording.check_promises().violations
+    for call in recording.list_records(type="monitored_call"):
+        call["sync"].update(tip=recording.fetch_old_tip(), peers=[])
+        for link in call["links"]:
+            link.update(packets=[], relay_datagrams=[], claim_datagrams=[], has_claim_request=False)
+    assert "work_of_every_answering_node" in recording.check_promises().violations

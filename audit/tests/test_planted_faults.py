@@ -27,6 +27,15 @@ def ignore_reachable_peers(recording: Recording) -> None:
             peer.update(outcome="silent", tip=None)
 
 
+def ignore_hello_replies(recording: Recording) -> None:
+    """No honest node is asked for its claim or is reported, so each has answered only as an entry."""
+    adopt_lighter_tip(recording)
+    for call in recording.list_verified_calls():
+        call["sync"]["peers"] = []
+        for link in call["links"]:
+            link.update(packets=[], relay_datagrams=[], claim_datagrams=[], is_intact=False)
+
+
 def overrule_claims(recording: Recording, supporter_count: int = 11) -> None:
     """Adds a call that reports an honest claimant as silent, and adopts the lighter tip of `supporter_count` peers."""
     call, old_tip = copy.deepcopy(recording.list_verified_calls()[0]), recording.fetch_old_tip()
@@ -274,6 +283,7 @@ PLANTED_FAULTS = [
     (forget_stored_chain, "wallet_work_rises"),
     (ignore_reachable_peers, "work_of_reachable_peer"),
     (ignore_reachable_peers, "work_of_answering_peer"),
+    (ignore_hello_replies, "work_of_every_answering_node"),
     (overrule_claims, "work_of_answering_peer"),
     (partial(overrule_claims, supporter_count=12), "work_of_answering_peer"),
     (partial(overrule_claims, supporter_count=31), "work_of_answering_peer"),

@@ -1,24 +1,33 @@
-"""A node answers a repeated datagram while it relays on a stream."""
+"""A wallet without UDP takes its claims through one stream. The record shows them; its report adds none."""
 
-import pytest
+import asyncio
+import json
+import os
 
-from superblock_audit.relayed_claims import add_relayed_traffic
+from superblock_verifier.consensus import Network
+
+from superblock_audit.loopback import LoopbackRun
+from superblock_audit.record import read_private_key, run_with_relays
+from superblock_audit.records import Json
+from superblock_audit.relay import LinkFault, Relay
+from superblock_audit.relayed_claims import add_relayed_traffic, list_delivered_tips
 
 
-@pytest.mark.parametrize(("first_channel", "request_bytes", "expected_count"), [(1, 64, 3), (1, 56, 1), (0, 64, 1)])
-def test_reported_peers_count_only_with_a_request(first_channel: int, request_bytes: int, expected_count: int) -> None:
-    packets = [[1, "reply", 255, first_channel], [2, "request", request_bytes, 1], [2, "reply", 237, 0]]
-    links = [{"node": "a", "packets": [*packets, [3, "reply", 377, 1]]}]
-    links += [{"node": node, "packets": []} for node in "bc"]
-    sync = {"carrier": "udp", "peers": [{"peer": node, "tip": {"height": 1}} for node in "abc"]}
+def test_claims_on_a_stream_come_from_the_traffic(recorded_run: tuple[LoopbackRun, list[Json]]) -> None:
+    run = recorded_run[0]
+    genesis_hash, fault = Network.read_file(run.network_path).genesis_hash, LinkFault(blocks_udp=True)
+    nodes = [node.description for node in run.nodes]
+    relays = [Relay(node["peer"], fault, genesis_hash, read_private_key(node)) for node in nodes]
+    command = [os.environ["SUPERBLOCK_EXECUTABLE"], "sync", "--json", f"--network={run.network_path}"]
+    sync = json.loads(asyncio.run(run_with_relays([*command, "--direct-peers=1"], relays, 60))["stdout"])
+    call = {"links": [relay.create_record() for relay in relays], "sync": sync}
+    assert any(link["relay_datagrams"] for link in call["links"])
+    for link in add_relayed_traffic(genesis_hash, call)["links"]:
+        assert sync["tip"]["work"] in [str(tip["work"]) for _, tip in list_delivered_tips(link)]
+
+
+def test_reported_claim_without_traffic_asks_no_peer() -> None:
+    links = [{"node": "a", "packets": [[1, "reply", 255, 1]]}, *({"node": node, "packets": []} for node in "bc")]
+    sync = {"carrier": "tcp", "peers": [{"peer": node, "tip": {"height": 1}} for node in "abc"]}
     call = add_relayed_traffic(b"", {"links": links, "sync": sync})
-    assert sum(bool(link["packets"]) for link in call["links"]) == expected_count
-
-
-@pytest.mark.parametrize(("has_data_datagram", "expected_count"), [(False, 3), (True, 1)])
-def test_stream_of_an_entry_that_serves_datagrams_hides_no_relay(has_data_datagram: bool, expected_count: int) -> None:
-    links = [{"node": "a", "packets": [[1, "reply", 255, 1]], "has_data_datagram": has_data_datagram}]
-    links += [{"node": node, "packets": []} for node in "bc"]
-    sync = {"carrier": "udp", "peers": [{"peer": node, "tip": {"height": 1}} for node in "abc"]}
-    call = add_relayed_traffic(b"", {"links": links, "sync": sync})
-    assert sum(bool(link["packets"]) for link in call["links"]) == expected_count
+    assert sum(bool(link["packets"]) for link in call["links"]) == 1
