@@ -3,12 +3,13 @@
 **Problem.** Wallets verified the lighter side of a partition while they talked to the heavier one ([T69](bugs/t69-partition-hides-heavier-chain.md)), and no checker reported it.
 All three counted a node only after a request for its claim. No scenario and no simulation had a partition with monitors, and `audit/` checked only the floor for such wallets.
 
-**Decision.** Any reply of an honest, ready node binds the sync to the heaviest tip that the node has shown, or else to the lightest in its log. Only a fault that was injected into that node excuses it.
+**Decision.** Any reply of an honest, ready node binds the sync to that node's heaviest claim, or else to its heaviest tip in a hello, or else to the lightest in its log. Only a fault that was injected into that node excuses it.
 
 | option | result |
 |---|---|
 | Excuse a node that missed the wallet's deadline for undrawn machines. | Rejected. It would have hidden the lighter tips in a burst, below. |
 | Bind the sync to each stated tip. | A false violation in the simulator: an entry left an orphaned branch, and the sync adopted an ancestor of its new tip. |
+| Bind it to a hello that follows the same node's claim. | 4 reports in one run of `monitors-mixed`: the network reorganized by one block during the sync, and the adopted tip was the one that those peers had claimed in it. That tip was correct during the call, so the claims replace the hellos. |
 | In `audit/`, go on guessing streams from their sizes. | Rejected: see [K45](bugs/k45-audit-guessed-streams.md). |
 | In the simulator, call a lighter tip wrong also after a lost packet or a fault of that machine. | Rejected, because no wallet can tell that from a staller. Such syncs are counted as `overruled_answer`. |
 

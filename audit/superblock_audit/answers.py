@@ -35,7 +35,9 @@ def check_answering_nodes(evidence: Evidence, report: Report, call: Json, real_w
             continue
         states = evidence.list_states(node, call["start"], deadline)
         statuses = [(time, read_status(text)) for time, text in link.get("statuses", [])]
-        stated_tips = [tip for time, tip in [*statuses, *list_delivered_tips(link)] if time <= deadline]
+        # A sync cannot follow each reorg that happens after a node has claimed, so a claim replaces the hellos.
+        claims = [tip for time, tip in list_delivered_tips(link) if time <= deadline and tip["is_ready"]]
+        stated_tips = claims or [tip for time, tip in [*statuses, *list_delivered_tips(link)] if time <= deadline]
         ready_hashes = tuple(tip["hash"] for tip in stated_tips if tip["is_ready"])
         required_states = [state for state in states if state["hash"].startswith(ready_hashes)]
         if not stated_tips and states and all(state["is_ready"] for state in states):

@@ -38,13 +38,16 @@ impl SyncChecker<'_> {
             }
         }
         for (node, tips) in node_tips {
-            // A node that has shown a heavier tip has left the lighter ones.
+            // A node that has shown a heavier tip has left the lighter ones. Its claims replace its hellos, because a sync
+            // cannot follow each reorg that happens after a peer has claimed.
             let claims = recorded
                 .claims
                 .iter()
                 .filter(|(peer, claim)| load.peers[*peer].key == node && claim.is_ready);
-            let tips = tips.into_iter().chain(claims.map(|(_, claim)| claim.tip));
-            let Some(node_tip) = tips.max_by_key(|tip| tip.work) else { continue };
+            let claimed_tip = claims.map(|(_, claim)| claim.tip).max_by_key(|tip| tip.work);
+            let Some(node_tip) = claimed_tip.or(tips.into_iter().max_by_key(|tip| tip.work)) else {
+                continue;
+            };
             let is_kept = self.has_real_work_of(recorded, &node_tip);
             self.results.record_check(Promise::NoLighterTip, is_kept, || {
                 let (sync, tip, node_tip) =

@@ -87,3 +87,18 @@ fn tip_that_a_node_has_left_long_ago_is_no_excuse() {
         assert_violations(leave_fork, expected);
     }
 }
+
+#[test]
+fn reorg_after_the_claim_of_a_peer_binds_only_by_another_claim() {
+    for (claims, expected) in
+        [(&[2][..], &[][..]), (&[2, 0], &[TipNearHonestPeer, NoLighterTip, LighterForkNeedsSupport])]
+    {
+        let reorganize_peer = |run: &mut Run| {
+            run.ignore_answer(Some(true));
+            run.nodes[3..5].iter_mut().for_each(|state| state.tip = run.fork.tip());
+            run.nodes[5].time_us = 205;
+            run.sync.contacts.push(create_contact(1, claims, 0));
+        };
+        assert_violations(reorganize_peer, expected);
+    }
+}
