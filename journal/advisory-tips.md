@@ -32,12 +32,12 @@ A model that had not written the design read it for holes.
 | A screen goes to one claimant at a time | Seven hostile claimants took turns for 2.1 s | Small rounds go to all |
 | A missed deadline needs no control | An outage of 0.5 s gave the lighter tip in the simulator | A hello to another machine, and new requests after an outage |
 | The *down* peers are those that the draw has excluded | A model that extended the checkers saw lighter tips after late marks, in unattested syncs, and with all monitors on the heavier side | They follow each attestation, and an unattested sync asks the monitors |
-| 1.2 s more for each heavier machine under load | p99 2.14 s against 2 s with six stallers | Only for one that says it is busy |
+| Under load, 1.2 s more, and only for a machine that says it is busy | In a burst on real processes, 3 to 6 of 238 syncs verified the lighter tip after a signed heavier claim. The two heavier nodes got every audit, and were the slowest before they said so. | 5 s for each round after any sign of load. Six marked stallers then cost a busy network 6.1 s a sync instead of under 2 s (T75). A wrong tip is worse. |
 
 ## What cannot be told apart
 
 An overloaded honest machine and a staller can give the same ticket. If tickets were always awaited, a marked staller would have its veto back. If never, load would hide the heavier side.
-So they are awaited while an unmarked machine reports a load. Then a hostile marked peer can cause `overloaded`. Otherwise a swamped honest side is not heard.
+So they are awaited while an unmarked machine reports a load. Then a hostile marked peer can cause `overloaded`. Otherwise a ticket gets 5 s, and an honest side with a longer queue is not heard.
 
 A lighter tip with 95% of the winner's work would need 900 samples. The winner then shows 80%, so against that machine a forger with 84% of the honest hash power can pass. Against a drawn peer it cannot.
 

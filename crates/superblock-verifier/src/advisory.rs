@@ -107,7 +107,7 @@ impl AdvisoryMachine {
         let request = self.request.filter(|_| !self.is_dismissed())?;
         let round_timeout = round_trip.max(self.round_trip) + ROUND_SERVICE_DURATION;
         let timeout = if request.round_trip_count.is_some() { claim_timeout } else { round_timeout };
-        let total = claim_timeout.max(round_timeout).saturating_mul(TOTAL_TIMEOUT_COUNT);
+        let total = claim_timeout.max(round_timeout).max(self.extension).saturating_mul(TOTAL_TIMEOUT_COUNT);
         let (timeout, total) =
             (timeout.saturating_add(request.extension), total.saturating_add(self.extension));
         Some((

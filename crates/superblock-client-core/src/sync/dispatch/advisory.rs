@@ -87,6 +87,18 @@ impl SyncState {
             && self.table.machines().iter().any(|(endpoint, machine)| machine.is_busy && is_witness(endpoint))
     }
 
+    /// Returns whether an overload could explain that `endpoint` is slow. The few nodes on the heavier side of a partition get the
+    /// audits of all clients, so they can be the slowest before they say that they are busy. Without attestations, no mark speaks against it.
+    fn may_be_swamped(&self, endpoint: Endpoint) -> bool {
+        let mut machines = self
+            .table
+            .machines()
+            .iter()
+            .filter(|(other, _)| other.peer == endpoint.peer || !self.is_marked(**other));
+        machines.any(|(_, machine)| machine.is_busy || machine.wait_count > 0)
+            || (self.evidence().has_monitors() && !self.evidence().is_attested())
+    }
+
     /// Returns the driver's time until which the sync waits for the ticket of an undrawn machine with a heavier tip.
     pub(super) fn find_advisory_ticket(&self, plan: &Plan) -> Option<Duration> {
         let gaps = plan.advisory.gaps.iter().filter(|(_, gap)| matches!(gap, AdvisoryGap::Heavier(_)));
@@ -203,10 +215,12 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
             Some(AdvisoryGap::Heavier(_)) if machine.wait_count > 0 && state.has_load_witness(plan) => {
                 state.options.deadline
             }
-            Some(AdvisoryGap::Heavier(tip)) if plan.advisory.screened_tips.contains(&tip) => {
+            Some(AdvisoryGap::Heavier(tip))
+                if plan.advisory.screened_tips.contains(&tip) || state.may_be_swamped(endpoint) =>
+            {
                 policy.request_timeout
             }
-            Some(AdvisoryGap::Heavier(_) | AdvisoryGap::Claim)
+            Some(AdvisoryGap::Claim)
                 if machine.is_busy && (machine.greeting.is_some() || state.has_load_witness(plan)) =>
             {
                 BUSY_DELAY

@@ -5,11 +5,13 @@ use std::{sync::Arc, time::Duration};
 use superblock_client_core::sync::Transport;
 use superblock_proof::Prover;
 use superblock_responder::AdmissionStage;
-use superblock_simulator::{SimulatedMonitor, SimulatedPeer, SyncSetup};
+use superblock_simulator::{SimulatedMonitor, SimulatedPeer, SyncSetup, is_round};
 use superblock_testkit::{
-    adversary::RelayFault,
+    adversary::{Action, RelayFault},
     chains::{build_branch, build_stored_chain},
 };
+
+use superblock_wire::datagram::DatagramRequest;
 
 use super::{LIST_LENGTH, set_up_clients};
 use crate::{
@@ -24,6 +26,8 @@ enum Load {
     Busy,
     /// The same, but the heavier side admits only from this second on.
     Queued(u64),
+    /// Only the nodes of this side say that they are busy, and the heavier side takes 2 s for each round.
+    Swamped(Side),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,6 +49,18 @@ struct Partition {
 fn build_node(prover: &Arc<Prover>, side: Side, load: Load) -> SimulatedPeer {
     let node = match (load, side) {
         (Load::Idle, _) => SimulatedPeer::from_prover(prover),
+        (Load::Swamped(busy_side), _) => {
+            let delay = to_duration(2000) * u32::from(side == Side::Heavier);
+            let node = match side == busy_side {
+                true => SimulatedPeer::from_queue(prover, |_, _| Duration::ZERO),
+                false => SimulatedPeer::from_prover(prover),
+            };
+            let node = node.delay_messages(move |message, _| delay * u32::from(is_round(message)));
+            node.alter_datagrams(move |_, request, actions| {
+                let is_data = matches!(request, DatagramRequest::Data { .. } | DatagramRequest::Query { .. });
+                [vec![Action::Delay(delay * u32::from(is_data))], actions].concat()
+            })
+        }
         (Load::Queued(seconds), Side::Heavier) => {
             SimulatedPeer::from_queue(prover, move |now, _: AdmissionStage| {
                 Duration::from_secs(seconds).saturating_sub(now)
@@ -161,6 +177,25 @@ fn a_queue_at_the_heavier_side_gives_no_lighter_tip() {
     for seconds in [5, 600] {
         assert_no_lighter_tip(Load::Queued(seconds), &HONEST, &LIGHTER, true);
     }
+}
+
+/// Its few nodes get the audits of all clients.
+#[test]
+fn a_swamped_heavier_side_gives_no_lighter_tip() {
+    let mut failures = Vec::new();
+    for partition in [Side::Heavier, Side::Lighter].map(Load::Swamped).into_iter().flat_map(list_partitions) {
+        // Over Noise only a hello's reply reports a load, so the entry must be on the busy side.
+        let has_busy_entry = partition.entry.map(Load::Swamped) == Some(partition.load);
+        for (index, setup) in partition.set_up_syncs(&HONEST, &LIGHTER).iter().enumerate() {
+            let is_reported = has_busy_entry
+                || (partition.load == Load::Swamped(Side::Heavier)
+                    && setup.options.transport == Transport::Datagrams);
+            if is_reported && setup.run_sync().outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip()) {
+                failures.push((partition, index));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{} syncs failed: {failures:?}", failures.len());
 }
 
 #[test]

@@ -48,6 +48,8 @@ fn assert_no_veto(limit_milliseconds: u64, add_node: impl Fn(&mut SyncSetup, &Si
     for (name, node) in list_hostile_nodes() {
         for (index, mut setup) in set_up_clients(&fill_list(&[])).into_iter().enumerate() {
             add_node(&mut setup, &node);
+            // A machine that says that it is busy gets the whole timeout of a round.
+            let limit_milliseconds = if name == "tickets" { 6500 } else { limit_milliseconds };
             let record = setup.run_sync();
             let (result, header_count) =
                 (record.outcome.result.map(|chain| chain.tip()), record.outcome.header_count);
