@@ -17,7 +17,7 @@ Peak private memory of an idle node while one address opens 16,384 connections, 
 | 8,000 bytes | 249 MB | 82 MB |
 | 70,000 bytes | refused | 57 MB |
 
-The last column includes [the higher limit on headers](w77-cookies-block-entry.md). Its 228 MB left too little for the pool and the caches, hence 6,144.
+The last column includes [the higher limit on headers](w77-cookies-block-entry.md). Its 228 MB left too little for the pool and the caches, hence 6,144, with which the highest of the four is 175 MB.
 
 **Test.** `public_connections_beyond_their_limit_evict_only_public_ones_of_the_largest_source`. **Cost.** An entry's machine holds 6,144 WebSockets at once instead of 16,384.
 

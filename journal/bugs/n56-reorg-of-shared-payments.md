@@ -8,6 +8,8 @@ Found by a model that tested the node and wrote none of it.
 
 **Fix.** A match settles all searched ids of its block. A reorg searches in batches of 8 MiB, because two miners order the same payments differently. A set of the new branch's ids would grow with the reorg.
 
+In the case, the next block now follows after 0.3 s, and a stop takes 0.2 s.
+
 **Test.** `search_for_many_confirmed_transactions_reads_each_block_at_most_twice`.
 
 **Cost.** About 10 MiB during a reorg. A stop still waits until the replaced transactions are saved, which takes time in proportion to their number.
