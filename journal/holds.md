@@ -35,13 +35,14 @@ The mark is a signer with a position that no request has, so it fits both carrie
   An entry that marks nothing releases only its own wallets.
 - **Listed entries are believed even if they are idle**, because many idle ones can together flood a peer. That replaces a report of the whole network's load.
 - **A tie needs no peer.** A ready, near claim with the winner's work answers for its peer, and of equal tips the planner takes the entry's. So no entry has to store or serve a side chain.
+- **A live peer whose relayed claim does not suffice** gets one datagram and doubling repeats during the hold, and no full attempt.
 - **A new block is awaited at the entry** while more near peers lack it than have it. A deep fork still goes to its claimants, which admit those rounds.
 
 The mark replaced the guesses about an overloaded relay: the second omission, and the promptness of the first. `Load` replaced the separate counts of busy machines.
 
 ## Measurements
 
-Nodes with links of limited packet rates, on one machine, one run each. The 0.5.0 column is the failure that each case was written for.
+Nodes with links of limited packet rates, on one machine. The figures are of one run, on builds before the last two rules. The 0.5.0 column is the failure that each case was written for.
 
 | event | 0.5.0 | with holds |
 |---|---|---|
@@ -49,7 +50,7 @@ Nodes with links of limited packet rates, on one machine, one run each. The 0.5.
 | the same with 15 s of downtime | not run | peak of 42 at the others; the peer has no wallet traffic from 30 s on |
 | a tie of two tips | all peers collapse | no wallet packet at any peer |
 | outage of 3 s without monitors | the peer's link stays full | 3 packets/s; p99 of 0.32 s afterwards |
-| a reorg that only its miner has for 2.5 s, during a fork | its link stays full | 37% of its link; p99 of 0.55 s afterwards |
+| a reorg that only its miner has for 2.5 s, during a fork | its link stays full | 37% and 83% of its link in two runs; all syncs verify within 2 s afterwards |
 
 The population model, with 20 nodes, no monitors, a scale of 200 and seeds 1 to 6:
 
@@ -67,6 +68,8 @@ The population model, with 20 nodes, no monitors, a scale of 200 and seeds 1 to 
 - **A mark of 5 s.** It ended exactly when the last row's nodes returned, and released 5 s of syncs at them: 2,900 to 4,400 verified a second, and a test of that row failed. 8 s covers a restart with its drain.
   An outage of about the mark's length remains the worst case for any value.
 - **Marking only omitted claims.** The restart still collapsed all peers, because the draining peer's unready claims were asked for directly.
+- **Full attempts at a peer that a relay has shown to be alive.** With 7 of 20 peers on a fork, an overload of 20 s did not drain in the one run with them: 16% verified 50 s later.
+  With paced requests, three runs of three drained, as did one of 0.5.0.
 - **A second entry after 0.6 s for every held claim.** With one listed entry those hellos took up to 27% of the peers' links.
 - **Full attempts once the relays have failed, and direct requests after one omission.** In a model without relays, each lowered the verified share by about 10 points. Both were taken back.
 - **Pauses by the relays' clocks**, as a mark on every silent peer for 3 to 6 s of each 10 or 15. After an outage of 15 s the node recovered for at most 3 seeds of 6, also with doubling intervals between an attempt's datagrams.
@@ -76,9 +79,10 @@ The population model, with 20 nodes, no monitors, a scale of 200 and seeds 1 to 
 
 1. **A long outage without monitors.** In the model, receiving takes precedence over all work, so the attempts keep a returned node from giving the one reply that would start the marks.
    `a_node_serves_again_after_a_long_outage` fails. Let an attempt under load ask its entry again every 2 s, so that it can be held, and then repeat the pauses above. First check on separate machines whether a real node stays silent.
-2. **Controls still go to peers**, over TCP at first if only an entry has answered by datagram. They were the 42 packets above. Let a listed entry's answers count in `Timeouts::record_control` once the sync has a floor,
+2. **Overlapping faults on one saturated core** ([L16](bugs/l16-slow-recovery-after-faults.md)). The drops now end after 40 s, but the queue of tickets drains too slowly.
+3. **Controls still go to peers**, over TCP at first if only an entry has answered by datagram. They were the 42 packets above. Let a listed entry's answers count in `Timeouts::record_control` once the sync has a floor,
    and put it first in `controls::list_machines`. Without a floor, a firewall that passes only the entry would let it hide the honest peer.
-3. **After a crash, held syncs wait for the mark's 8 s and then for a window.** With monitors, option 3 would end that when the peer is marked.
-4. **A peer with several machines gets every sync's request at each**, and a dead replica a full attempt. That needs a relay request for one machine's claim. Known tips are not relayed either.
-5. **Sends, confirmations and polls go to the peers.** The first two are admitted by each peer's tickets. Polls are not.
-6. **The models** have no packet limit for each node, no monitors, no listed entries and no phones with an old list.
+4. **After a crash, held syncs wait for the mark's 8 s and then for a window.** With monitors, option 3 would end that when the peer is marked.
+5. **A peer with several machines gets every sync's request at each**, and a dead replica a full attempt. That needs a relay request for one machine's claim. Known tips are not relayed either.
+6. **Sends, confirmations and polls go to the peers.** The first two are admitted by each peer's tickets. Polls are not.
+7. **The models** have no packet limit for each node, no monitors, no listed entries and no phones with an old list.
