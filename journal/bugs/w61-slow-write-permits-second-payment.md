@@ -12,3 +12,8 @@ Failing every load until the swap settles was rejected: one swap that never sett
 **Test.** `a first attempt whose write outlasts a timeout or a signal permits no other payment` in `node.test.ts`.
 
 **Cost.** A write that ends over 1 s after the call's timeout gives `save_error`, although it may succeed. A file is still read and written by blocking calls, which no timeout can end.
+
+## Found by testing the fix
+
+A slow first read of a sync had counted as a suspension. The first correction hid a real freeze during that read too, so the sync ended with `deadline`.
+A freeze is now a gap of over 5 s between two polls of the wait, which a timer makes while the storage is merely slow. Test: `a freeze during a sync's first read of the storage starts the sync again`.

@@ -18,3 +18,9 @@ The manual names the errors that permit another payment, because Ctrl-C and Kotl
 **Tests.** `cancellation_returns_the_result_of_a_first_attempt_and_of_an_unstored_send`, `test_cancelled_first_attempt_returns_before_its_task_is_cancelled`, `AsyncTest.kt`, and `an aborted send stores its transaction and closes its socket`.
 
 **Cost.** A cancelled first attempt no longer raises `Cancelled`, `CancelledError` or the signal's reason.
+
+## Found by testing the fix
+
+A cancelled first attempt consumed `state_recovery`, although `asyncio.wait_for`, `gather` and `withTimeout` then discard its result (12 of 12 runs).
+A cancelled send now leaves the notice to the next result, and Python and Kotlin restore it if the call had ended just before the cancellation.
+Tests: `next_result_has_the_state_recovery_of_a_cancelled_send`, `test_send_whose_task_is_cancelled_after_its_end_keeps_state_recovery`.

@@ -12,3 +12,8 @@ An offer repeats a pending check at its next timer, also for an upload that is a
 **Test.** `a send that another client withdraws before a connection is ready never leaves` in `node.test.ts`.
 
 **Cost.** In JavaScript, one read of the storage and one timer before each upload.
+
+## Found by testing the fix
+
+If the read failed or timed out, the check used the client's last copy, and a withdrawn send left (6 of 6 runs). An unreadable or corrupt state now denies the upload, so a send waits for the next call that can read it.
+Test: `unreadable_state_permits_no_upload_of_a_known_send`.

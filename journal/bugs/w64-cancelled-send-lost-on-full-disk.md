@@ -12,3 +12,7 @@ A dropped future or Ctrl-C has no result, so the next one gets `state_recovery` 
 **Tests.** `dropped_send_that_cannot_be_stored_is_reported_by_the_next_result`, `test_cancelled_send_that_cannot_be_stored_says_so`.
 
 **Cost.** None. While the disk stays full, that `state_recovery` exists only in the client's memory.
+
+## Found by testing the fix
+
+`asyncio.wait_for` can discard the error or `save_error` of a cancelled send. So every cancelled send that is not stored now gives the next result `state_recovery`. Test: `next_result_has_the_state_recovery_of_a_cancelled_send`.

@@ -15,3 +15,9 @@ and `confirmed_send_of_a_lost_state_is_resent_after_a_reorg_unless_it_was_withdr
 **Cost.** A write that adds, withdraws or removes a send replaces a second file, with two more flushes. Each read opens it. Release 0.5.0 refuses a state once it has evicted or resumed a send.
 
 **Limit.** If the state and the index are both deleted or restored while no client is open, the next one has exactly the inputs of a new or an older wallet.
+
+## Found by testing the fix
+
+An index that a second user could not read failed every call, although the state's mode had been widened. It now counts as missing. Test: `send_index_without_access_rights_is_replaced`, which needs a user other than root to fail.
+
+A state of an earlier release has no index until this release first writes it, so a restore before that write is not noticed.

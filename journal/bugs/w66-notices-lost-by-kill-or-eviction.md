@@ -21,3 +21,9 @@ A tip that only extends the last one is still stored as reported, so that a plai
 **Tests.** `crash_after_a_result_repeats_its_notices`, `two_open_clients_that_sync_in_turn_each_report_a_reorg_and_a_stable_send_once`, `full_state_evicts_only_stable_sends`.
 
 **Cost.** A client that opens before the acknowledgement repeats the notice. So does each run of an app that makes one call and never closes its client. A state that is full of unreported sends refuses new ones until a sync returns.
+
+## Found by testing the fix
+
+- An idle client's deferred erasure removed the `state_recovery` of a later loss, because both had the same text. The text now ends with a number that is unique to the loss, which replaces `keep_state_recovery`.
+  Dropping the erasure after any other client's write would have made two alternating clients repeat a notice for ever. Test: `deferred_erasure_keeps_the_state_recovery_of_a_later_loss`.
+- Python frees a client also after an uncaught exception and in a forked child, which erased the notices (9 of 9 runs). Neither does so now. Test: `test_notice_is_repeated_after_a_crash_and_not_after_an_exit`.

@@ -12,5 +12,13 @@ So they are stored as aligned ranges, one for each set bit of the count, and a w
 
 **Test.** `a tab that stops during a swap blocks no other, and overwrites no later swap`.
 
-**Cost.** A swap has a second transaction and about 60 small requests. A tab of 0.5.0 does not count its swaps. If it writes between the two transactions, the new tab undoes its own write.
-If a third write precedes that, the old tab restores its sends and reports `state_recovery` only while it is open.
+**Cost.** A swap has a second transaction and about 60 small requests.
+
+## Found by testing the fix
+
+A tab of 0.5.0 does not count its swaps. If it wrote between the two transactions, the new tab overwrote that and then undid its own write. With two old and two new tabs, a third write often came first:
+160 sends gave 23 to 34 false `stateRecovery`, and lost 1 or 2 withdrawals.
+
+IndexedDB cannot make a write depend on a value without JavaScript, and a new database version would lock the old tabs out. So each swap records the checksum of its bytes.
+For 30 days after a swap has found other bytes, swaps compare inside their write, as in 0.5.0. A frozen tab can then block the others again, which costs them time and no data.
+The undo remains for an old tab's first write to a state that no old tab has written for 30 days. Test: `a swap never replaces the bytes that a tab of release 0.5.0 has stored since its read`.

@@ -174,7 +174,15 @@ impl Storage for FileStorage {
     }
 
     fn load(&self) -> io::Result<Option<Vec<u8>>> {
-        ignore_missing_file(File::open(&self.path))?.map(|file| read_prefix(&file)).transpose()
+        match File::open(&self.path) {
+            // The index can lack access rights that the state has gained since. Its next write copies them.
+            Err(cause)
+                if cause.kind() == io::ErrorKind::PermissionDenied && self.path != self.access_path =>
+            {
+                Ok(None)
+            }
+            result => ignore_missing_file(result)?.map(|file| read_prefix(&file)).transpose(),
+        }
     }
 
     async fn compare_and_swap(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {

@@ -38,7 +38,12 @@ class AsyncWalletClient(
         timeoutMs: UInt = DEFAULT_TIMEOUT_MS,
         isFirstAttempt: Boolean = false,
     ): SendResult =
-        runCall({ client.restoreSend(transaction, it) }, { isFirstAttempt || it.getOrNull()?.saveError != null }) {
+        runCall(
+            undo = { client.restoreSend(transaction, it) },
+            overridesCancellation = { isFirstAttempt || it.getOrNull()?.saveError != null },
+            // `NOT_SENT` would store the transaction, although the app can get that status and pay again.
+            restoreNotices = { client.restoreSend(transaction, it.copy(status = SendStatus.UNKNOWN)) },
+        ) {
             client.send(transaction, timeoutMs, it, isFirstAttempt)
         }
 
@@ -85,6 +90,7 @@ fun Follower.asFlow(): Flow<FollowUpdate> =
 private suspend fun <T> runCall(
     undo: (T) -> Unit = {},
     overridesCancellation: (Result<T>) -> Boolean = { false },
+    restoreNotices: (T) -> Unit = {},
     call: (Cancellation) -> T,
 ): T {
     var outcome: Result<T>? = null
@@ -102,8 +108,10 @@ private suspend fun <T> runCall(
             }
         }
     } catch (error: CancellationException) {
-        outcome?.takeIf(overridesCancellation)?.let { return it.getOrThrow() }
-        outcome?.onSuccess { withContext(NonCancellable + Dispatchers.IO) { runCatching { undo(it) } } }
-        throw error
+        val keptOutcome = outcome?.takeIf(overridesCancellation)
+        // An enclosing `withTimeout` can still discard a result that overrides the cancellation.
+        val restore = if (keptOutcome == null) undo else restoreNotices
+        withContext(NonCancellable) { withContext(Dispatchers.IO) { outcome?.mapCatching(restore) } }
+        return (keptOutcome ?: throw error).getOrThrow()
     }
 }

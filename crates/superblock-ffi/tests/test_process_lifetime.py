@@ -90,6 +90,11 @@ from superblock import *
 
 client = WalletClient(sys.argv[1], sys.argv[2])
 exit_status = int(client.sync().state_recovery is not None)
+if sys.argv[3] == "exception":
+    raise OSError("the app cannot store the result")
+if sys.argv[3] == "fork" and os.fork():
+    os.wait()
+    os._exit(exit_status)
 (os._exit if sys.argv[3] == "crash" else sys.exit)(exit_status)
 """
 
@@ -114,7 +119,8 @@ def test_asynchronous_call_neither_delays_the_exit_nor_needs_the_main_thread(
     assert run_wallet(source, devnet.network_path, state_path) == 0, "W79"
 
 
-def test_notice_is_repeated_after_a_crash_and_not_after_an_exit(devnet: Devnet, state_path: str) -> None:
+@pytest.mark.parametrize("crash", ["crash", "exception", "fork"])
+def test_notice_is_repeated_after_a_crash_and_not_after_an_exit(devnet: Devnet, state_path: str, crash: str) -> None:
     Path(state_path).write_text("corrupt")
-    endings = ["crash", "exit", "exit"]
+    endings = [crash, "exit", "exit"]
     assert [run_wallet(SYNCING_WALLET, devnet.network_path, state_path, ending) for ending in endings] == [1, 1, 0]

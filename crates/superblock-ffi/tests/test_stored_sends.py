@@ -108,6 +108,22 @@ def test_send_whose_task_is_cancelled_after_not_sent_returns_that(devnet: Devnet
     asyncio.run(cancel_send(SignallingClient(devnet.network_path, state_path)))
 
 
+def test_send_whose_task_is_cancelled_after_its_end_keeps_state_recovery(devnet: Devnet, state_path: str) -> None:
+    Path(state_path).write_text("corrupt")
+    client = WalletClient(devnet.network_path, state_path)
+
+    async def cancel_send() -> None:
+        old_threads = set(threading.enumerate())
+        task = asyncio.create_task(AsyncWalletClient(client).send(b"pay 5", timeout_ms=0, is_first_attempt=True))
+        await asyncio.sleep(0)
+        wait_until(lambda: set(threading.enumerate()) <= old_threads)
+        task.cancel()
+        await asyncio.wait([task])
+
+    asyncio.run(cancel_send())
+    assert client.sync().state_recovery
+
+
 def test_send_that_a_signal_interrupts_after_not_sent_is_stored(devnet: Devnet, state_path: str) -> None:
     is_interrupted = threading.Event()
 

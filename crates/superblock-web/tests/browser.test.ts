@@ -174,6 +174,36 @@ test("a tab that stops during a swap blocks no other, and overwrites no later sw
   }
 });
 
+test("a swap never replaces the bytes that a tab of release 0.5.0 has stored since its read", async (context) => {
+  const page = await (await createProfile(context)).openBlankPage(devnet.networkText);
+  const outcome = await page.evaluate(async () => {
+    const [storage, { transaction }] = [new library.IndexedDbStorage("shared"), IDBDatabase.prototype];
+    await storage.load();
+    const database = await new Promise<IDBDatabase>((resolve) => {
+      const request = indexedDB.open("superblock");
+      request.addEventListener("success", () => resolve(request.result));
+    });
+    const openStore = () => transaction.call(database, "states", "readwrite").objectStore("states");
+    openStore().put(new Uint8Array(1), "shared");
+    await storage.compareAndSwap(new Uint8Array(1), new Uint8Array(2));
+    // The old tab writes just before the swap's write, and reads just after it.
+    let read: IDBRequest | undefined;
+    IDBDatabase.prototype.transaction = function (name, mode, options) {
+      if (mode !== "readwrite") {
+        return transaction.call(this, name, mode, options);
+      }
+      IDBDatabase.prototype.transaction = transaction;
+      openStore().put(new Uint8Array(3), "shared");
+      const write = transaction.call(this, name, mode, options);
+      read = openStore().get("shared");
+      return write;
+    };
+    const isStored = await storage.compareAndSwap(new Uint8Array(2), new Uint8Array(4));
+    return [isStored, (await storage.load())?.length, read?.result.length];
+  });
+  assert.deepEqual(outcome, [false, 3, 3]);
+});
+
 test("a send requests persistence, and a new page reports the loss of the database", async (context) => {
   const profile = await createProfile(context);
   const page = await profile.openBlankPage(devnet.networkText);

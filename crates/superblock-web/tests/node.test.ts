@@ -182,6 +182,19 @@ test("a sync ends at its timeout while the storage does not answer", async () =>
   assert.equal((await client.sync({ timeoutMs: 6000 })).reason, "deadline");
 });
 
+test("a freeze during a sync's first read of the storage starts the sync again", async () => {
+  const storage = new MemoryStorage();
+  const client = await WalletClient.open(devnet.networkText, { storage });
+  const load = storage.load.bind(storage);
+  storage.load = async () => {
+    storage.load = load;
+    await sleep(10);
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 11_000);
+    return load();
+  };
+  await devnet.expectHonestTip(await client.sync({ timeoutMs: 10_000 }));
+});
+
 test("a send that another client withdraws before a connection is ready never leaves", async (context) => {
   let isHolding = true;
   const entry = await startEntry(entryNode, (socket) =>

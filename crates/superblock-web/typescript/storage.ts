@@ -26,6 +26,18 @@ const DATABASE_NAME = "superblock";
 const STORE_NAME = "states";
 /** The bits of the number of swaps. */
 const LEVELS = Array.from({ length: 53 }, (_, level) => level);
+/** A state ends with the SHA-256 hash of its other bytes. */
+const CHECKSUM_LENGTH = 32;
+/** How long a tab of release 0.5.0 is assumed to stay open after its last swap. */
+const OLD_TAB_LIFETIME_MS = 30 * 24 * 3600 * 1000;
+
+interface SwapHistory {
+  swapCount: number;
+  /** The end of the bytes of the last counted swap. */
+  checksum?: Uint8Array;
+  /** When a swap last found bytes that no counted swap had stored, in Unix milliseconds. */
+  uncountedSwapTime: number;
+}
 
 function hasBytes(value: unknown, expected: Uint8Array | undefined): boolean {
   if (!(value instanceof Uint8Array) || expected === undefined) {
@@ -77,57 +89,88 @@ export class IndexedDbStorage implements StateStorage {
     return (await this.#readRecord()).bytes;
   }
 
-  /**
-   * A comparison inside the write would need this tab's JavaScript, so a frozen tab would block all others. Instead the
-   * database rejects the write if another has followed the read. It has a key for each aligned range of a power of two
-   * in the numbers of the earlier swaps, and a swap adds the keys of all ranges that contain its own number.
-   */
-  async compareAndSwap(expected: Uint8Array | undefined, bytes: Uint8Array): Promise<boolean> {
-    const { bytes: storedBytes, swapCount } = await this.#readRecord();
-    if (!hasBytes(storedBytes, expected)) {
-      return false;
-    }
-    const getRangeIndex = (number: number, level: number) => Math.floor(number / 2 ** level);
-    let replaced: IDBRequest;
-    try {
-      replaced = await this.#runTransaction("readwrite", (store) => {
-        const read = store.get(this.#key);
-        LEVELS.forEach((level) => store.add(true, [this.#key, level, getRangeIndex(swapCount, level)]));
-        store.delete(IDBKeyRange.bound([this.#key, 0], [this.#key, LEVELS.length]));
-        for (const level of LEVELS.filter((bit) => getRangeIndex(swapCount + 1, bit) % 2 === 1)) {
-          store.put(true, [this.#key, level, getRangeIndex(swapCount + 1, level) - 1]);
-        }
-        store.put(swapCount + 1, [this.#key]);
-        store.put(bytes, this.#key);
-        return read;
-      });
-    } catch (error) {
-      if ((await this.#readRecord()).swapCount === swapCount) {
-        throw error;
-      }
-      return false;
-    }
-    // A tab of release 0.5.0 does not count its swaps, so this one may have to undo its own.
-    if (replaced.result instanceof Uint8Array && !hasBytes(replaced.result, expected)) {
-      return !(await this.compareAndSwap(bytes, replaced.result));
-    }
-    return true;
+  compareAndSwap(expected: Uint8Array | undefined, bytes: Uint8Array): Promise<boolean> {
+    return this.#swapBytes(expected, bytes, false);
   }
 
   async backUpCorruption(bytes: Uint8Array): Promise<void> {
     await this.#runTransaction("readwrite", (store) => store.put(bytes, `${this.#key}.corrupt`));
   }
 
-  async #readRecord(): Promise<{ bytes: Uint8Array | undefined; swapCount: number }> {
-    const [bytes, count] = await this.#runTransaction(
+  /**
+   * A comparison inside the write needs this tab's JavaScript, so a frozen tab would block all others. Only a tab of
+   * release 0.5.0 makes it necessary, because that release does not count its swaps.
+   */
+  async #swapBytes(expected: Uint8Array | undefined, bytes: Uint8Array, isUndo: boolean): Promise<boolean> {
+    const { bytes: storedBytes, history } = await this.#readRecord();
+    if (!hasBytes(storedBytes, expected)) {
+      return false;
+    }
+    const isUncounted = isUndo || !hasBytes(history.checksum, storedBytes?.slice(-CHECKSUM_LENGTH));
+    const uncountedSwapTime = isUncounted ? Date.now() : history.uncountedSwapTime;
+    const comparesInWrite = Date.now() - uncountedSwapTime < OLD_TAB_LIFETIME_MS;
+    const queueWrite = (store: IDBObjectStore) => {
+      this.#claimSwapNumber(store, history.swapCount);
+      const checksum = bytes.slice(-CHECKSUM_LENGTH);
+      store.put({ swapCount: history.swapCount + 1, checksum, uncountedSwapTime } satisfies SwapHistory, [this.#key]);
+      store.put(bytes, this.#key);
+    };
+    const startWrite = (store: IDBObjectStore) => {
+      const read = store.get(this.#key);
+      if (comparesInWrite) {
+        read.addEventListener("success", () => hasBytes(read.result, expected) && queueWrite(store));
+      } else {
+        queueWrite(store);
+      }
+      return read;
+    };
+    let replacedBytes: unknown;
+    try {
+      replacedBytes = (await this.#runTransaction("readwrite", startWrite, !comparesInWrite)).result;
+    } catch (error) {
+      if ((await this.#readRecord()).history.swapCount === history.swapCount) {
+        throw error;
+      }
+      return false;
+    }
+    const isExpected = hasBytes(replacedBytes, expected);
+    if (comparesInWrite || isExpected) {
+      return isExpected;
+    }
+    // The first swap of an old tab has followed the read.
+    return !(replacedBytes instanceof Uint8Array && (await this.#swapBytes(bytes, replacedBytes, true)));
+  }
+
+  /**
+   * Makes the database reject the transaction if another swap has used `swapNumber`. It has a key for each aligned range
+   * of a power of two in the numbers of the earlier swaps, and a swap adds the keys of all ranges that contain its own.
+   */
+  #claimSwapNumber(store: IDBObjectStore, swapNumber: number): void {
+    const getRangeIndex = (number: number, level: number) => Math.floor(number / 2 ** level);
+    LEVELS.forEach((level) => store.add(true, [this.#key, level, getRangeIndex(swapNumber, level)]));
+    store.delete(IDBKeyRange.bound([this.#key, 0], [this.#key, LEVELS.length]));
+    for (const level of LEVELS.filter((bit) => getRangeIndex(swapNumber + 1, bit) % 2 === 1)) {
+      store.put(true, [this.#key, level, getRangeIndex(swapNumber + 1, level) - 1]);
+    }
+  }
+
+  async #readRecord(): Promise<{ bytes: Uint8Array | undefined; history: SwapHistory }> {
+    const [bytes, history] = await this.#runTransaction(
       "readonly",
       (store) => [store.get(this.#key), store.get([this.#key])] as const,
     );
-    return { bytes: bytes.result, swapCount: count.result ?? 0 };
+    return { bytes: bytes.result, history: history.result ?? { swapCount: 0, uncountedSwapTime: -Infinity } };
   }
 
-  /** Resolves after the commit. No connection stays open, so none blocks a deletion or outlives the site's data. */
-  #runTransaction<Requests>(mode: IDBTransactionMode, start: (store: IDBObjectStore) => Requests): Promise<Requests> {
+  /**
+   * Resolves after the commit. No connection stays open, so none blocks a deletion or outlives the site's data.
+   * `commitsAtOnce` requires that `start` queues all requests. An automatic commit waits for this tab's event loop.
+   */
+  #runTransaction<Requests>(
+    mode: IDBTransactionMode,
+    start: (store: IDBObjectStore) => Requests,
+    commitsAtOnce = true,
+  ): Promise<Requests> {
     const opening = new Promise<IDBDatabase>((resolve, reject) => {
       const request = indexedDB.open(DATABASE_NAME, 1);
       request.addEventListener("upgradeneeded", () => request.result.createObjectStore(STORE_NAME));
@@ -140,8 +183,9 @@ export class IndexedDbStorage implements StateStorage {
         const requests = start(transaction.objectStore(STORE_NAME));
         transaction.addEventListener("complete", () => resolve(requests));
         transaction.addEventListener("abort", () => reject(transaction.error));
-        // An automatic commit would wait for this tab's event loop.
-        transaction.commit();
+        if (commitsAtOnce) {
+          transaction.commit();
+        }
       }).finally(() => database.close()),
     );
   }

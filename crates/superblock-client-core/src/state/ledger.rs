@@ -30,13 +30,6 @@ impl LedgerChanges {
         self.versions.is_none()
     }
 
-    /// Drops an erasure of `state_recovery`, because a new loss can have the same description.
-    pub(super) fn keep_state_recovery(&mut self) {
-        if let Some((base, changed)) = &mut self.versions {
-            base.state_recovery.take_if(|_| changed.state_recovery.is_none());
-        }
-    }
-
     /// Merges the changes into `ledger`, which another writer may have changed too.
     pub fn apply_to(&self, ledger: &mut SendLedger) {
         if let Some((base, changed)) = &self.versions {

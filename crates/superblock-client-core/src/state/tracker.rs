@@ -26,6 +26,8 @@ pub struct StateTracker {
     indexed_sends: Sends,
     /// Set if the last load did not bring valid contents, although there have been bytes.
     loss: Option<Loss>,
+    /// Distinguishes the `state_recovery` of the last loss from all others, so that no deferred erasure removes a later one.
+    loss_id: u32,
     /// What this client has learned, and the next write stores.
     unsaved: LedgerChanges,
 }
@@ -59,8 +61,8 @@ impl Snapshot {
 }
 
 impl StateTracker {
-    /// Returns the tracker of an empty storage.
-    pub fn new(consensus: Consensus, storage_name: String) -> Self {
+    /// Returns the tracker of an empty storage. `loss_id` must be random.
+    pub fn new(consensus: Consensus, storage_name: String, loss_id: u32) -> Self {
         Self {
             consensus,
             storage_name,
@@ -68,6 +70,7 @@ impl StateTracker {
             index_bytes: None,
             indexed_sends: Sends::default(),
             loss: None,
+            loss_id,
             unsaved: LedgerChanges::default(),
         }
     }
@@ -95,7 +98,7 @@ impl StateTracker {
             }
         };
         if self.loss.is_some() && self.loss != old_loss {
-            self.unsaved.keep_state_recovery();
+            self.loss_id = self.loss_id.wrapping_add(1);
         }
         result
     }
@@ -121,23 +124,25 @@ impl StateTracker {
         } else if !needs_index_check {
             return Ok(());
         }
-        let description = self.describe_loss(None);
-        let Snapshot { ledger, needs_save, .. } = self.snapshot.as_mut().expect("it has `bytes` now");
+        let mut snapshot = self.snapshot.take().expect("it has `bytes` now");
         // Only the old snapshot has the bytes of a lost send, so it comes first.
         for earlier in old_snapshot.iter().map(|old| &old.ledger.sends).chain([&self.indexed_sends]) {
-            if ledger.sends.restore_lost_records(earlier) {
-                (ledger.state_recovery, *needs_save) = (Some(description.clone()), true);
-                self.unsaved.keep_state_recovery();
+            if snapshot.ledger.sends.restore_lost_records(earlier) {
+                self.loss_id = self.loss_id.wrapping_add(1);
+                (snapshot.ledger.state_recovery, snapshot.needs_save) =
+                    (Some(self.describe_loss(None)), true);
             }
         }
+        self.snapshot = Some(snapshot);
         Ok(())
     }
 
     /// Returns the `state_recovery` for a `corruption` with this cause, or else for a deletion or a rollback.
     fn describe_loss(&self, corruption: Option<&str>) -> String {
+        let Self { storage_name, loss_id, .. } = self;
         match corruption {
-            Some(cause) => format!("{} was corrupt: {cause}", self.storage_name),
-            None => format!("{} was deleted or replaced by an older copy", self.storage_name),
+            Some(cause) => format!("{storage_name} was corrupt: {cause} (loss {loss_id})"),
+            None => format!("{storage_name} was deleted or replaced by an older copy (loss {loss_id})"),
         }
     }
 

@@ -104,8 +104,7 @@ impl<P: Platform> Wallet<P> {
         continuation: Option<Decision<P>>,
         interruption: &Flag,
     ) -> Result<AttemptResult<P>, ClientError> {
-        // A slow storage is no suspension, which would renew the timeout.
-        self.refresh_state(deadline).await;
+        let was_suspended = self.refresh_state(deadline).await;
         let (start, mut progress) = (self.get_time(), Progress::default());
         self.report_progress(progress);
         state_cache.load_state(self.store.as_deref())?;
@@ -115,7 +114,7 @@ impl<P: Platform> Wallet<P> {
         let continuation = continuation.filter(|_| {
             context.evidence.sync.iter().all(|sync| sync.evidence().stored() == state.chain.as_ref())
         });
-        if self.get_time().saturating_sub(start) > SUSPENSION_THRESHOLD {
+        if was_suspended || self.get_time().saturating_sub(start) > SUSPENSION_THRESHOLD {
             return Ok(AttemptResult::new_undecided(UndecidedReason::Suspended, list.version));
         }
         let (is_continuation, earlier_byte_count) = (

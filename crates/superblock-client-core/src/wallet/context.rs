@@ -51,7 +51,7 @@ pub struct Wallet<P: Platform> {
     pub(super) unsaved_sends: std::sync::Mutex<SendLedger>,
     pub(super) own_notices: ProcessLocal<std::sync::Mutex<OwnNotices>>,
     /// Whether a change of the stored notices may exist only in memory.
-    pub(super) has_unsaved_notices: AtomicBool,
+    pub(super) has_unsaved_notices: ProcessLocal<AtomicBool>,
     pub(super) network_change: Signal,
     /// They outlive a call, so that its retry keeps its position in the nodes' queues.
     pub(super) tickets: Tickets,
@@ -83,7 +83,7 @@ impl<P: Platform> Wallet<P> {
             state_cache: ProcessLocal::new(Mutex::new(state_cache)),
             unsaved_sends: Default::default(),
             own_notices: ProcessLocal::new(OwnNotices { tip_notice, ..OwnNotices::default() }.into()),
-            has_unsaved_notices: AtomicBool::default(),
+            has_unsaved_notices: ProcessLocal::default(),
             network_change: Signal::default(),
             tickets: Tickets::default(),
             has_changed_network: Default::default(),

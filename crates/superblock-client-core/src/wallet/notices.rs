@@ -5,7 +5,10 @@
 //! call of any process reports it.
 
 use std::{
-    sync::{MutexGuard, atomic::Ordering},
+    sync::{
+        MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -50,12 +53,17 @@ impl<P: Platform> Wallet<P> {
         }))
     }
 
+    /// A forked child does not know whether the app has used its parent's last result, so its drop erases no notice.
+    fn get_unsaved_notice_flag(&self) -> &AtomicBool {
+        self.has_unsaved_notices.get_or_inherit(|_| AtomicBool::new(false))
+    }
+
     /// Applies `update` in memory. Only this client sees the change until its next write.
     pub(super) fn stage_notices<R>(&self, update: impl FnOnce(&mut SendLedger) -> R) -> R {
         self.stage_update(|ledger| {
             let old_ledger = ledger.clone();
             let result = update(ledger);
-            self.has_unsaved_notices.fetch_or(*ledger != old_ledger, Ordering::Relaxed);
+            self.get_unsaved_notice_flag().fetch_or(*ledger != old_ledger, Ordering::Relaxed);
             result
         })
     }
@@ -65,11 +73,11 @@ impl<P: Platform> Wallet<P> {
     #[doc(hidden)]
     pub fn save_notices(&self, deadline: Duration) {
         let Some(store) = &self.store else { return };
-        if self.has_unsaved_notices.swap(false, Ordering::Relaxed) {
+        if self.get_unsaved_notice_flag().swap(false, Ordering::Relaxed) {
             if matches!(store.read_contents(), Ok(FileContents::Valid(_))) && store.has_unsaved_changes() {
                 self.update_sends_now(deadline, |_| ());
             }
-            self.has_unsaved_notices.fetch_or(store.has_unsaved_changes(), Ordering::Relaxed);
+            self.get_unsaved_notice_flag().fetch_or(store.has_unsaved_changes(), Ordering::Relaxed);
         }
     }
 

@@ -77,11 +77,17 @@ impl<P: Platform> Wallet<P> {
     ) -> Result<Option<SendReport>, ClientError> {
         let (start, cancelled) = (self.get_time(), Flag::default());
         let send = self.store_and_deliver(bytes, start, timeout, options, &cancelled);
-        let mut report = cancelled.set_on_event(cancellation, send).await?;
-        if cancelled.is_set() && !options.is_first_attempt && report.save_error.is_none() {
+        let result = cancelled.set_on_event(cancellation, send).await;
+        // The app's runtime can discard the outcome of a cancelled call, so its notices are left to the next result.
+        if cancelled.is_set() && !matches!(result, Err(ClientError::Transaction(_))) {
+            self.stage_notice_if_unstored(compute_transaction_id(bytes));
+        }
+        let mut report = result?;
+        if !cancelled.is_set() {
+            report.state_recovery = self.stage_notices(|ledger| ledger.state_recovery.take());
+        } else if !options.is_first_attempt && report.save_error.is_none() {
             return Ok(None);
         }
-        report.state_recovery = self.stage_notices(|ledger| ledger.state_recovery.take());
         report.retry_after = (report.accepted_peer_count == 0 && !report.is_withdrawn)
             .then(|| report.retry_after.unwrap_or_else(draw_retry_delay));
         report.elapsed = self.get_time().saturating_sub(start);
@@ -97,12 +103,17 @@ impl<P: Platform> Wallet<P> {
         if transaction.check_size().is_ok() && !self.stage_update(|ledger| ledger.sends.has_record(id)) {
             self.update_sends_now(deadline, move |sends| sends.begin_attempt(id, &transaction.0, unix_time));
         }
+        self.stage_notice_if_unstored(id);
+        self.save_notices(deadline);
+    }
+
+    /// Gives the next result `state_recovery`, unless the cancelled send with `id` is stored or withdrawn.
+    fn stage_notice_if_unstored(&self, id: Hash) {
         self.stage_notices(|ledger| {
             if !ledger.sends.has_record(id) {
                 ledger.state_recovery = Some(format!("the cancelled send {id} could not be stored"));
             }
         });
-        self.save_notices(deadline);
     }
 
     /// Runs a send that began at the clock reading `start`. The report lacks its notice and its durations.

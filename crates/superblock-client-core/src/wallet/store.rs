@@ -8,9 +8,10 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
+use rand::Rng;
 use superblock_chain::Consensus;
 
-use super::{ClientError, DeadlineCheck, ProcessLocal, Storage, process_local::lock_mutex};
+use super::{ClientError, DeadlineCheck, ProcessLocal, Storage, create_generator, process_local::lock_mutex};
 use crate::{
     state::{FORMAT_VERSION, FormatError, ListPublisher, SendLedger, SignedList, State, StateTracker},
     sync::StoredChain,
@@ -56,7 +57,7 @@ impl Memory {
     fn new(path: &Path, consensus: &Consensus) -> Self {
         let storage_name = format!("state file {}", path.display());
         Self {
-            tracker: StateTracker::new(consensus.clone(), storage_name),
+            tracker: StateTracker::new(consensus.clone(), storage_name, create_generator().random()),
             peer_list: None,
             needs_rewrite: false,
         }

@@ -62,8 +62,8 @@ impl<P: Platform> Wallet<P> {
                 }
                 *running_refresh = None;
             }
-            // A transaction is missing after a withdrawal, and after a failure to store it.
-            let stored_count = self.stage_update(|ledger| {
+            // A transaction is missing after a withdrawal, and after a failure to store it. An unreadable state can have its withdrawal.
+            let stored_count = self.read_ledger().map_or(0, |ledger| {
                 ledger.sends.iter().filter(|send| ids.contains(&send.payment.id)).count()
             });
             if stored_count < ids.len() { UploadPermission::Denied } else { UploadPermission::Granted }

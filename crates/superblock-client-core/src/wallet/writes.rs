@@ -1,7 +1,9 @@
 //! Reads and changes the state, in its file or in memory.
 
 use std::{
+    future::poll_fn,
     io,
+    pin::pin,
     sync::{Arc, PoisonError},
     time::Duration,
 };
@@ -9,7 +11,10 @@ use std::{
 use futures_lite::future::or;
 
 use super::{ClientError, DeadlineCheck, Platform, Storage, Wallet, state_cache::StateCache};
-use crate::state::{SendLedger, Sends};
+use crate::{
+    state::{SendLedger, Sends},
+    sync::SUSPENSION_THRESHOLD,
+};
 
 /// A call with a strict timeout waits at least so long for other writers.
 const MINIMUM_WRITE_WAIT: Duration = Duration::from_millis(250);
@@ -65,11 +70,18 @@ impl<P: Platform> Wallet<P> {
         or(operation, expiry).await
     }
 
-    /// Reads what other processes have stored, unless the clock reaches `deadline` first.
-    pub(super) async fn refresh_state(&self, deadline: Duration) {
-        if let Some(store) = &self.store {
-            or(store.storage.clone().refresh(), self.sleep_until(deadline)).await;
-        }
+    /// Reads what other processes have stored, unless the clock reaches `deadline` first. Returns whether the process was
+    /// suspended meanwhile. A slow storage is no suspension, because the timer still polls this future.
+    pub(super) async fn refresh_state(&self, deadline: Duration) -> bool {
+        let Some(store) = &self.store else { return false };
+        let mut refresh = pin!(or(store.storage.clone().refresh(), self.sleep_until(deadline)));
+        let (mut poll_time, mut was_suspended) = (self.get_time(), false);
+        poll_fn(|context| {
+            let previous_time = std::mem::replace(&mut poll_time, self.get_time());
+            was_suspended |= poll_time.saturating_sub(previous_time) > SUSPENSION_THRESHOLD;
+            refresh.as_mut().poll(context).map(|()| was_suspended)
+        })
+        .await
     }
 
     /// Applies `update` atomically and durably, even if the call is cancelled. It does not wait for a running call.

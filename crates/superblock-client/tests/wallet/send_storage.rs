@@ -583,3 +583,64 @@ async fn each_corruption_is_reported_once_whichever_call_is_first() {
         assert!(client.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn next_result_has_the_state_recovery_of_a_cancelled_send() {
+    for (is_first_attempt, is_writable) in [(true, true), (true, false), (false, false)] {
+        let network = TestNetwork::new(8);
+        match is_writable {
+            true => fs::write(network.get_state_path(), "corrupt").unwrap(),
+            false => network.set_state_writable(false),
+        }
+        let (client, options) = (network.open_client(), SendOptions { is_first_attempt });
+        let _ = client.send_until_cancelled(PAYMENT, TIMEOUT, options, async {}).await;
+        if !is_writable {
+            network.set_state_writable(true);
+        }
+        assert!(client.sync(TIMEOUT).await.unwrap().state_recovery.is_some(), "{options:?}, {is_writable}");
+        expect_verified(&client).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_state_permits_no_upload_of_a_known_send() {
+    let network = TestNetwork::new(8);
+    let app = network.open_client();
+    let id = app.send(PAYMENT, Duration::ZERO).await.unwrap().id;
+    network.open_client().withdraw_send(id).await.unwrap();
+    fs::remove_file(network.get_state_path()).unwrap();
+    fs::create_dir(network.get_state_path()).unwrap();
+    let report = app.send(PAYMENT, TIMEOUT).await.unwrap();
+    assert_eq!((report.status, count_holders(&network, PAYMENT)), (Unknown, 0));
+    assert!(report.save_error.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn deferred_erasure_keeps_the_state_recovery_of_a_later_loss() {
+    let network = TestNetwork::new(8);
+    let id = network.open_client().send(b"earlier", Duration::ZERO).await.unwrap().id;
+    let restore_state = back_up_state(&network);
+    let lose_send = async |bytes| {
+        let _ = network.open_client().send(bytes, Duration::ZERO).await.unwrap();
+        restore_state(false);
+    };
+    lose_send(PAYMENT).await;
+    let app = network.open_client();
+    assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+    lose_send(PAYMENT).await;
+    network.open_client().withdraw_send(id).await.unwrap();
+    assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some());
+}
+
+#[cfg(unix)]
+#[tokio::test(start_paused = true)]
+async fn send_index_without_access_rights_is_replaced() {
+    use std::os::unix::fs::PermissionsExt;
+    let network = TestNetwork::new(8);
+    let _ = network.open_client().send(b"earlier", Duration::ZERO).await.unwrap();
+    let index_path = network.get_state_path().with_added_extension("send-index");
+    fs::set_permissions(&index_path, fs::Permissions::from_mode(0o000)).unwrap();
+    let report = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+    assert_eq!((report.status, report.save_error, report.state_recovery), (Pending, None, None));
+    assert_eq!(fs::metadata(index_path).unwrap().permissions().mode() & 0o777, 0o600);
+}

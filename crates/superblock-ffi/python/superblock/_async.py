@@ -1,5 +1,6 @@
 """The client's calls for asyncio."""
 
+from copy import copy
 from functools import partial
 
 from ._threads import DEFAULT_TIMEOUT_MS, run_async, run_offline_call
@@ -9,6 +10,7 @@ from .superblock import (
     PaymentResult,
     PaymentsResult,
     SendResult,
+    SendStatus,
     SentPayment,
     StoredTip,
     SyncResult,
@@ -42,12 +44,20 @@ class AsyncWalletClient:
         A cancelled first attempt returns its result, and so does a cancelled send with `save_error`. The task is then
         cancelled at its next `await`.
         """
+
+        def restore_notices(result: SendResult) -> None:
+            # `NOT_SENT` would store the transaction, although the app can get that status and pay again.
+            unknown_result = copy(result)
+            unknown_result.status = SendStatus.UNKNOWN
+            self.client.restore_send(transaction, unknown_result)
+
         return await run_async(
             lambda cancellation: self.client.send(transaction, timeout_ms, cancellation, is_first_attempt),
             partial(self.client.restore_send, transaction),
             # An error would permit another payment.
             lambda: self.client.send(transaction, 0, None, is_first_attempt),
             lambda outcome: is_first_attempt or not (outcome.exception() or outcome.result().save_error is None),
+            restore_notices,
         )
 
     async def list_sends(self) -> list[SentPayment]:

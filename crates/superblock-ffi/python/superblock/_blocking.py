@@ -3,6 +3,8 @@
 # The generated methods accept any `object` as `cancellation`.
 # mypy: disable-error-code="override"
 
+import atexit
+import sys
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
 from functools import partial
@@ -40,6 +42,13 @@ class Follower(generated.Follower):
 
 class WalletClient(generated.WalletClient):
     """A light client for one network. Its calls block; those of `AsyncWalletClient` do not."""
+
+    _has_process_crashed = False
+
+    def __del__(self) -> None:
+        # Freeing the client erases the notices of its last result, which a crashed app may not have used.
+        if not self._has_process_crashed:
+            super().__del__()  # type: ignore[no-untyped-call]
 
     def sync(self, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None) -> SyncResult:
         return run_interruptibly(partial(super().sync, timeout_ms), cancellation, self.restore_result)
@@ -121,3 +130,9 @@ class WalletClient(generated.WalletClient):
                 listener.on_update(update.sync)
             except Exception as error:
                 raise WalletError.Listener(f"the listener threw an exception: {error!r}") from error
+
+
+@atexit.register
+def record_crash() -> None:
+    """Records whether an uncaught exception has ended the process, before the interpreter's teardown clears that."""
+    WalletClient._has_process_crashed = hasattr(sys, "last_value")

@@ -132,11 +132,13 @@ async def run_async(
     undo: Callable[[Result], None] | None = None,
     offline_call: Callable[[], Result] | None = None,
     overrides_cancellation: Callable[[Future[Result]], bool] = lambda _: False,
+    restore_notices: Callable[[Result], None] = lambda _: None,
 ) -> Result:
     """Returns the result of `call`. Cancelling the task cancels it, and waits until it has ended.
 
     `undo` gets a result that the cancellation discards. If no thread can start, `offline_call` blocks the event loop.
     If `overrides_cancellation` accepts the outcome of a cancelled call, the task gets it, and is cancelled afterwards.
+    `restore_notices` gets such a result first, because `asyncio.wait_for` and `asyncio.gather` can still discard it.
     """
     cancellation, undoable = Cancellation(), UndoableCall(call, undo)
     if not (thread_future := start_thread(undoable.run_call, cancellation)):
@@ -156,6 +158,8 @@ async def run_async(
                     await asyncio.shield(completion)
             if not overrides_cancellation(thread_future):
                 raise
+            if not thread_future.exception():
+                restore_notices(thread_future.result())
             defer_cancellation()
         return future.result()
     except BaseException:
