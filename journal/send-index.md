@@ -14,6 +14,14 @@ A writer stores the state and then the index, each by compare-and-swap. A reader
 The comparison is the one that an open client already made with its last contents.
 
 That comparison explained missing records by a count of removals, which a backup of another history can exceed. An id for each history would not help, because two backups of one wallet diverge too.
-So the state lists its last 4,096 removed ids, and only removals beyond those are explained by their count. That is format 6. A state with an empty list is still written as format 5, so 0.5.0 can share most states.
+So the state lists its last 4,096 removed ids, and only removals beyond those are explained by their count.
+
+| place of that list | result |
+|---|---|
+| A format 6 | Built first. An open client of 0.5.0 then missed withdrawals and transmitted, and a new one refused the state. |
+| Only the index | A restored state needs the list of its own history. |
+| **Among the withdrawals of format 5, as ids with a marker** | Built. Each has its position in the count, so that the removals of 0.5.0, which has no list, can be interleaved. |
+
+Release 0.5.0 evicts those ids first when it withdraws from a full list, and then only the count remains.
 
 A wrong guess: the lost ids could be recorded as removals, so that the recovered state agrees with the old index at once. An open client that still has their bytes would then no longer restore them.

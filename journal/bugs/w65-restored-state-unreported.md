@@ -7,17 +7,19 @@ A browser evicts IndexedDB as silently.
 
 **Cause.** Release 0.5.0 deleted the lock file, which was also the second record of the sends. And the state only counted its removals, so those of any other history explained a missing send.
 
-**Fix.** The [send index](../send-index.md) is that record again, without a lock. Format 6 names the removed ids. In a browser, the index is in `localStorage`, and the first send requests persistent storage.
+**Fix.** The [send index](../send-index.md) is that record again, without a lock. The state names the removed ids. In a browser, the index is in `localStorage`, and the first send requests persistent storage.
 
 **Tests.** Restored from 0.4.0: `repeated_restores_do_not_revive_a_withdrawn_send`, `restore_that_loses_the_repeat_of_a_withdrawn_send_is_reported`, `new_client_detects_the_deletion_of_a_state_that_has_held_a_send`,
 and `confirmed_send_of_a_lost_state_is_resent_after_a_reorg_unless_it_was_withdrawn` without the app's read. New: `removals_of_a_restored_state_explain_no_lost_send`, and `a send requests persistence, and a new page reports the loss of the database`.
 
-**Cost.** A write that adds, withdraws or removes a send replaces a second file, with two more flushes. Each read opens it. Release 0.5.0 refuses a state once it has evicted or resumed a send.
+**Cost.** A write that adds, withdraws or removes a send replaces a second file, with two more flushes. Each read opens it.
 
 **Limit.** If the state and the index are both deleted or restored while no client is open, the next one has exactly the inputs of a new or an older wallet.
 
 ## Found by testing the fix
 
 An index that a second user could not read failed every call, although the state's mode had been widened. It now counts as missing. Test: `send_index_without_access_rights_is_replaced`, which needs a user other than root to fail.
+
+The removed ids first needed a format 6. An open client of 0.5.0 that could not read it used its last copy, and transmitted a withdrawn send (5 of 5 runs). They are now [stored in format 5](../send-index.md).
 
 A state of an earlier release has no index until this release first writes it, so a restore before that write is not noticed.

@@ -174,9 +174,10 @@ test("a tab that stops during a swap blocks no other, and overwrites no later sw
   }
 });
 
-test("a swap never replaces the bytes that a tab of release 0.5.0 has stored since its read", async (context) => {
+/** Returns the result of a swap that a write of release 0.5.0 precedes, and the lengths that later and concurrent reads get. */
+async function swapBesideOldTab(context: TestContext, hasOldTabWritten: boolean): Promise<unknown[]> {
   const page = await (await createProfile(context)).openBlankPage(devnet.networkText);
-  const outcome = await page.evaluate(async () => {
+  return page.evaluate(async (hasWritten) => {
     const [storage, { transaction }] = [new library.IndexedDbStorage("shared"), IDBDatabase.prototype];
     await storage.load();
     const database = await new Promise<IDBDatabase>((resolve) => {
@@ -184,8 +185,10 @@ test("a swap never replaces the bytes that a tab of release 0.5.0 has stored sin
       request.addEventListener("success", () => resolve(request.result));
     });
     const openStore = () => transaction.call(database, "states", "readwrite").objectStore("states");
-    openStore().put(new Uint8Array(1), "shared");
-    await storage.compareAndSwap(new Uint8Array(1), new Uint8Array(2));
+    if (hasWritten) {
+      openStore().put(new Uint8Array(1), "shared");
+    }
+    await storage.compareAndSwap(await storage.load(), new Uint8Array(2));
     // The old tab writes just before the swap's write, and reads just after it.
     let read: IDBRequest | undefined;
     IDBDatabase.prototype.transaction = function (name, mode, options) {
@@ -200,8 +203,19 @@ test("a swap never replaces the bytes that a tab of release 0.5.0 has stored sin
     };
     const isStored = await storage.compareAndSwap(new Uint8Array(2), new Uint8Array(4));
     return [isStored, (await storage.load())?.length, read?.result.length];
-  });
-  assert.deepEqual(outcome, [false, 3, 3]);
+  }, hasOldTabWritten);
+}
+
+test("a swap never replaces the bytes that a tab of release 0.5.0 has stored since its read", async (context) => {
+  assert.deepEqual(await swapBesideOldTab(context, true), [false, 3, 3]);
+});
+
+test("a swap undoes its replacement of the first write of a tab of release 0.5.0", async (context) => {
+  assert.deepEqual((await swapBesideOldTab(context, false)).slice(0, 2), [false, 3]);
+});
+
+test("no tab reads the bytes of a swap that is undone", { todo: "W78: expected to fail" }, async (context) => {
+  assert.deepEqual(await swapBesideOldTab(context, false), [false, 3, 3]);
 });
 
 test("a send requests persistence, and a new page reports the loss of the database", async (context) => {

@@ -15,15 +15,15 @@ use super::{
     SendLedger, Sends, SignedList, State, StoredSend,
     fields::{ChainFields, FormatError, check_network},
     migration::{convert_version_1, convert_version_2, convert_version_3, convert_version_4},
+    removal::Removal,
 };
 use crate::peers::PeerMemory;
 
 const MAGIC: &[u8] = b"SBWS";
 const INDEX_MAGIC: &[u8] = b"SBWI";
 const INDEX_VERSION: u8 = 1;
-/// The newest version, which appends the ids of removals to version 5. A state without any has version 5, which release
-/// 0.5.0 can share. This release reads all earlier versions.
-pub const FORMAT_VERSION: u8 = 6;
+/// The version that this release writes. It reads all earlier ones.
+pub const FORMAT_VERSION: u8 = 5;
 
 /// Versions 3 to 5 differ only in their `remainder`.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +37,9 @@ struct Body<L> {
 }
 
 pub(super) fn encode_state(state: &State, ledger: &SendLedger, consensus: &Consensus) -> Vec<u8> {
+    let Sends { entries, withdrawn_ids, removal_count, removals } = &ledger.sends;
+    // Release 0.5.0 evicts the first withdrawals of a full list.
+    let withdrawn_ids = Vec::from_iter(removals.iter().map(|removal| &removal.0).chain(withdrawn_ids));
     let body = Body {
         genesis_hash: consensus.genesis().hash,
         chain: state.chain.as_ref().map(ChainFields::new),
@@ -44,17 +47,14 @@ pub(super) fn encode_state(state: &State, ledger: &SendLedger, consensus: &Conse
         peer_list: state.peer_list.clone(),
         is_udp_blocked: state.is_udp_blocked,
         remainder: (
-            &ledger.sends,
+            (entries, withdrawn_ids, removal_count),
             ledger.tip_notice,
             &ledger.state_recovery,
             &state.peer_memory.excluded_keys,
             state.prefers_websocket,
         ),
     };
-    match &ledger.sends.removed_ids[..] {
-        [] => wrap_body(MAGIC, 5, &encode(&body)),
-        removed_ids => wrap_body(MAGIC, FORMAT_VERSION, &encode(&(body, removed_ids))),
-    }
+    wrap_body(MAGIC, FORMAT_VERSION, &encode(&body))
 }
 
 fn wrap_body(magic: &[u8], version: u8, body: &[u8]) -> Vec<u8> {
@@ -81,7 +81,7 @@ pub(super) fn decode_index(bytes: &[u8], consensus: &Consensus) -> Option<Sends>
     let (genesis_hash, send_ids, withdrawn_ids, removal_count): (_, Vec<_>, _, _) = decode(body).ok()?;
     check_network(genesis_hash, consensus).ok()?;
     let entries = send_ids.into_iter().map(|id| StoredSend::new(id, Vec::new())).collect();
-    Some(Sends { entries, withdrawn_ids, removal_count, removed_ids: Vec::new() })
+    Some(Sends { entries, withdrawn_ids, removal_count, removals: Vec::new() })
 }
 
 pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State, SendLedger), FormatError> {
@@ -91,15 +91,11 @@ pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State
         Some((2, body)) => Ok((convert_version_2(decode(body)?, consensus)?, SendLedger::default())),
         Some((3, body)) => convert_body(decode(body)?, consensus, |state, old| convert_version_3(state, old)),
         Some((4, body)) => convert_body(decode(body)?, consensus, |_, old| convert_version_4(old)),
-        Some((&version @ (5 | FORMAT_VERSION), body)) => {
-            let (body, removed_ids) = if version == 5 { (decode(body)?, Vec::new()) } else { decode(body)? };
-            convert_body(body, consensus, |state, fields| {
-                let (sends, tip_notice, state_recovery, excluded_keys, prefers_websocket) = fields;
-                (state.peer_memory.excluded_keys, state.prefers_websocket) =
-                    (excluded_keys, prefers_websocket);
-                SendLedger { chain: None, sends: Sends { removed_ids, ..sends }, tip_notice, state_recovery }
-            })
-        }
+        Some((&FORMAT_VERSION, body)) => convert_body(decode(body)?, consensus, |state, fields| {
+            let (sends, tip_notice, state_recovery, excluded_keys, prefers_websocket) = fields;
+            (state.peer_memory.excluded_keys, state.prefers_websocket) = (excluded_keys, prefers_websocket);
+            SendLedger { chain: None, sends: separate_removals(sends), tip_notice, state_recovery }
+        }),
         Some((&version, _)) => Err(FormatError::Version(version)),
     }?;
     ledger.chain.clone_from(&state.chain);
@@ -108,6 +104,11 @@ pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State
         send.payment.is_stable &= send.payment.confirmation_count >= Some(consensus.suffix_length());
     }
     Ok((state, ledger))
+}
+
+fn separate_removals(mut sends: Sends) -> Sends {
+    sends.removals = sends.withdrawn_ids.extract_if(.., |id| Removal::has_marker(id)).map(Removal).collect();
+    sends
 }
 
 /// Returns whether `corrupt_bytes` are a damaged copy of `valid_bytes`, and not of a later write.

@@ -8,6 +8,7 @@ mod list_rules;
 mod migration;
 mod notices;
 mod payment;
+mod removal;
 mod sends;
 mod signed_list;
 mod stored_send;

@@ -5,9 +5,12 @@ use std::collections::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use superblock_chain::Hash;
 
-use super::{SentPayment, StoredSend};
+use super::{
+    SentPayment, StoredSend,
+    removal::{COUNT_PER_REMOVAL, Removal},
+};
 
-/// The most sends in a state, and also the most withdrawals, and the most ids of removals.
+/// The most sends in a state, and also the most withdrawals, and the most records of removals.
 pub const MAXIMUM_SEND_COUNT: usize = 4096;
 /// The most bytes of transactions in a state.
 pub const MAXIMUM_SEND_BYTES: usize = 2 << 20;
@@ -24,11 +27,11 @@ pub struct Sends {
     pub(super) entries: Vec<StoredSend>,
     /// The oldest first.
     pub(super) withdrawn_ids: Vec<Hash>,
-    /// The evicted sends, and the evicted or resumed withdrawals. Any other record that disappears has been lost.
+    /// Grows with each evicted send, and each evicted or resumed withdrawal. Any other record that disappears has been lost.
     pub(super) removal_count: u64,
-    /// The ids of the last removals, the oldest first. Format 5 lacks them.
+    /// The last removals, the oldest first. Release 0.5.0 only counts its own.
     #[serde(skip)]
-    pub(super) removed_ids: Vec<Hash>,
+    pub(super) removals: Vec<Removal>,
 }
 
 impl Sends {
@@ -100,9 +103,11 @@ impl Sends {
     }
 
     fn record_removals(&mut self, ids: Vec<Hash>) {
-        self.removal_count = self.removal_count.saturating_add(ids.len() as u64);
-        self.removed_ids.extend(ids);
-        self.removed_ids.drain(..self.removed_ids.len().saturating_sub(MAXIMUM_SEND_COUNT));
+        for id in ids {
+            self.removal_count = self.removal_count.saturating_add(COUNT_PER_REMOVAL);
+            self.removals.push(Removal::new(id, self.removal_count));
+        }
+        self.removals.drain(..self.removals.len().saturating_sub(MAXIMUM_SEND_COUNT));
     }
 
     /// Evicts the oldest reported stable sends until one more with `byte_count` bytes fits.
@@ -127,18 +132,25 @@ impl Sends {
     /// records as far as they fit and have bytes. The lost state may have had the withdrawal of such a send, so it is not resent.
     pub(super) fn restore_lost_records(&mut self, earlier: &Self) -> bool {
         let later_count = self.removal_count.saturating_sub(earlier.removal_count);
-        let listed_count = later_count.min(self.removed_ids.len() as u64);
-        let later_removals = self.removed_ids.iter().rev().take(listed_count as usize);
-        let unstored_ids = HashSet::<_>::from_iter(self.withdrawn_ids.iter().chain(later_removals).copied());
+        let later_removals =
+            self.removals.iter().filter(|removal| removal.get_removal_count() > earlier.removal_count);
+        let unlisted_count =
+            later_count.saturating_sub(COUNT_PER_REMOVAL * later_removals.clone().count() as u64);
+        let removed_ids =
+            HashSet::<_>::from_iter(later_removals.map(|removal| Removal::truncate_id(removal.0)));
+        let withdrawn_ids = HashSet::<_>::from_iter(self.withdrawn_ids.iter().copied());
+        let is_explained =
+            |id| withdrawn_ids.contains(&id) || removed_ids.contains(&Removal::truncate_id(id));
         let stored_ids = HashSet::<_>::from_iter(self.iter().map(|send| send.payment.id));
-        let lost_withdrawals =
-            Vec::from_iter(earlier.withdrawn_ids.iter().filter(|id| !unstored_ids.contains(id)));
-        let lost_sends = Vec::from_iter(earlier.iter().filter(|send| {
-            !stored_ids.contains(&send.payment.id) && !unstored_ids.contains(&send.payment.id)
-        }));
+        let lost_withdrawals = Vec::from_iter(earlier.withdrawn_ids.iter().filter(|id| !is_explained(**id)));
+        let lost_sends = Vec::from_iter(
+            earlier
+                .iter()
+                .filter(|send| !stored_ids.contains(&send.payment.id) && !is_explained(send.payment.id)),
+        );
         if self.removal_count < earlier.removal_count {
-            (self.removal_count, self.removed_ids) = (earlier.removal_count, earlier.removed_ids.clone());
-        } else if (lost_withdrawals.len() + lost_sends.len()) as u64 <= later_count - listed_count {
+            (self.removal_count, self.removals) = (earlier.removal_count, earlier.removals.clone());
+        } else if (lost_withdrawals.len() + lost_sends.len()) as u64 <= unlisted_count {
             return false;
         }
         for id in lost_withdrawals {

@@ -65,12 +65,10 @@ fn released_state_opens_and_every_field_survives_a_save() {
         SendLedger { chain: state.chain.clone(), sends, tip_notice, state_recovery: Some("lost".into()) };
     let mut resumed = ledger.clone();
     resumed.sends.resume_send(Hash::ZERO, &[4]).unwrap();
-    for (ledger, version) in [(ledger, 5), (resumed, 6)] {
+    // Release 0.5.0 reads no later version than 5.
+    for ledger in [ledger, resumed] {
         let bytes = encode_state(&state, &ledger, &consensus);
-        assert_eq!(
-            (bytes[4], decode_state(&bytes, &consensus).ok()),
-            (version, Some((state.clone(), ledger)))
-        );
+        assert_eq!((bytes[4], decode_state(&bytes, &consensus).ok()), (5, Some((state.clone(), ledger))));
     }
 }
 
@@ -172,7 +170,11 @@ fn evictions_and_resumptions_are_no_loss_but_their_rollback_is() {
     (6000..6003).for_each(|index| later.begin_attempt(create_id(index), &[0], 0).unwrap());
     assert!(!later.clone().restore_lost_records(&earlier));
     // Release 0.5.0 only counts its removals.
-    assert!(!Sends { removed_ids: Vec::new(), ..later.clone() }.restore_lost_records(&earlier));
+    let removal_count = later.removals.len() as u64;
+    assert!(!Sends { removals: Vec::new(), removal_count, ..later.clone() }.restore_lost_records(&earlier));
+    let mut resumed = Sends { removal_count: later.removal_count + 1, ..later.clone() };
+    resumed.withdrawn_ids.clear();
+    assert!(!resumed.restore_lost_records(&later));
     assert!(earlier.restore_lost_records(&later));
     assert!(
         earlier.is_withdrawn(create_id(7)) && earlier.find_send(create_id(6002)).unwrap().is_resend_disabled

@@ -107,7 +107,7 @@ async fn stored_tip_is_the_last_verified_one_with_its_age() {
 async fn newer_version_and_other_network_are_refused_and_kept() {
     let network = TestNetwork::new(8);
     let client = network.open_client();
-    let content = b"SBWS\x07any later layout";
+    let content = b"SBWS\x06any later layout";
     let newer_file = [&content[..], &Sha256::digest(content)].concat();
     fs::write(network.get_state_path(), &newer_file).unwrap();
     for error in [try_open(&network, network.network_file.clone()).err(), client.sync(TIMEOUT).await.err()] {
@@ -115,7 +115,7 @@ async fn newer_version_and_other_network_are_refused_and_kept() {
             error
                 .unwrap()
                 .to_string()
-                .ends_with("has format version 7, but this release reads only versions up to 6")
+                .ends_with("has format version 6, but this release reads only versions up to 5")
         );
     }
     assert_eq!(fs::read(network.get_state_path()).unwrap(), newer_file);
