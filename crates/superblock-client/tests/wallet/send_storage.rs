@@ -396,17 +396,21 @@ async fn send_stays_stored_if_an_older_state_is_restored_during_it() {
     assert_eq!(network.open_client().list_sends().unwrap().len(), 1);
 }
 
+async fn expect_no_upload_with_unreadable_state(network: &TestNetwork, app: &Client) {
+    fs::remove_file(network.get_state_path()).unwrap();
+    fs::create_dir(network.get_state_path()).unwrap();
+    let report = app.send(PAYMENT, TIMEOUT).await.unwrap();
+    assert_eq!((report.status, count_holders(network, PAYMENT)), (Unknown, 0));
+    assert!(report.save_error.is_some());
+}
+
 #[tokio::test(start_paused = true)]
 async fn send_is_no_error_and_does_not_leave_while_the_state_is_unreadable() {
     let network = TestNetwork::new(8);
     let app = network.open_client();
     let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
     clear_pools(&network);
-    fs::remove_file(network.get_state_path()).unwrap();
-    fs::create_dir(network.get_state_path()).unwrap();
-    let report = app.send(PAYMENT, TIMEOUT).await.unwrap();
-    assert_eq!((report.status, count_holders(&network, PAYMENT)), (Unknown, 0));
-    assert!(report.save_error.is_some());
+    expect_no_upload_with_unreadable_state(&network, &app).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -608,11 +612,7 @@ async fn unreadable_state_permits_no_upload_of_a_known_send() {
     let app = network.open_client();
     let id = app.send(PAYMENT, Duration::ZERO).await.unwrap().id;
     network.open_client().withdraw_send(id).await.unwrap();
-    fs::remove_file(network.get_state_path()).unwrap();
-    fs::create_dir(network.get_state_path()).unwrap();
-    let report = app.send(PAYMENT, TIMEOUT).await.unwrap();
-    assert_eq!((report.status, count_holders(&network, PAYMENT)), (Unknown, 0));
-    assert!(report.save_error.is_some());
+    expect_no_upload_with_unreadable_state(&network, &app).await;
 }
 
 #[tokio::test(start_paused = true)]
