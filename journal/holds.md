@@ -34,6 +34,7 @@ The mark is a signer with a position that no request has, so it fits both carrie
 - **A hostile entry or peer gains at most 10 s for each sync**, and 1.2 s for a `down` peer, which every sync asks. A second entry is asked after 0.6 s without a quorum, and after 3.5 s with one.
   An entry that marks nothing releases only its own wallets.
 - **Listed entries are believed even if they are idle**, because many idle ones can together flood a peer. That replaces a report of the whole network's load.
+  An entry with under 20 hellos a second marks nothing: at 4, a peer with a lossy route to it made the median sync take 2.8 s instead of 62 ms. Above that rate such a peer still causes that delay.
 - **A tie needs no peer.** A ready, near claim with the winner's work answers for its peer, and of equal tips the planner takes the entry's. So no entry has to store or serve a side chain.
 - **A live peer whose relayed claim does not suffice** gets one datagram and doubling repeats during the hold, and no full attempt.
 - **A new block is awaited at the entry** while more near peers lack it than have it. A deep fork still goes to its claimants, which admit those rounds.

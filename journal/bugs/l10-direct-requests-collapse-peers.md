@@ -11,7 +11,7 @@ after an outage of 3 s, and so did the first holder of a reorg.
 
 **Tests.** `decision/holds.rs`, `a_node_serves_again_after_a_short_outage`, `an_omitted_claim_is_pending_only_after_a_recent_reply_however_late`.
 
-**Cost.** Under load or behind listed entries, the syncs that draw a peer in the 8 s after its crash wait up to 10 s longer. A hostile peer, or hostile entries, can cause that delay too.
+**Cost.** Under load, or behind listed entries with 20 hellos a second, the syncs that draw a peer in the 8 s after its crash wait up to 10 s longer. A hostile peer, or hostile entries, can cause that delay too.
 A `down` peer that is dead costs a loaded sync one more round trip. The relay's answer has a new mark, which earlier wallets ignore. Earlier nodes send none, so upgrade the entries first.
 
 **Open.** In the model, a node without monitors stays overloaded after an outage of over 8 s: `a_node_serves_again_after_a_long_outage`.

@@ -35,6 +35,9 @@ pub struct ServerLimits {
     pub relay_batch_interval: Duration,
     /// The time from the start of a batch until the claims that it lacks are omitted.
     pub relay_timeout: Duration,
+    /// The hellos a second from which a relay that is not busy marks omitted claims as pending. Below that, the direct requests of
+    /// even 128 entries' wallets overload no peer, and a mark would only delay them.
+    pub relay_pending_hello_rate: u32,
     /// How long the socket for another relay stays open after its last request, unless clients cause a backlog.
     pub relay_link_timeout: Duration,
 }
@@ -56,6 +59,7 @@ impl Default for ServerLimits {
             response_byte_count: 2 << 20,
             relay_batch_interval: Duration::from_millis(50),
             relay_timeout: Duration::from_millis(400),
+            relay_pending_hello_rate: 20,
             relay_link_timeout: Duration::from_secs(4),
         }
     }

@@ -151,10 +151,12 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
         Arc::make_mut(&mut claims)[peers.len() + 1] = Some(Arc::new(Statement::Attestation(signed)));
     }
     drop(local_source);
-    let is_busy = server.admission.get_status().is_busy;
+    let status = server.admission.get_status();
+    let has_many_wallets =
+        status.is_busy || status.hello_rate >= server.limits.relay_pending_hello_rate.into();
     let is_pending = (0..is_named.len()).map(|signer| {
-        let peer = peers.get(signer).filter(|_| is_named[signer]);
-        peer.map_or((false, false), |peer| (peer.is_alive(), is_busy && !peer.stays_unready()))
+        let peer = peers.get(signer).filter(|_| has_many_wallets && is_named[signer]);
+        peer.map_or((false, false), |peer| (peer.is_alive(), status.is_busy && !peer.stays_unready()))
     });
     let liveness =
         Arc::new(Liveness { is_pending: is_pending.collect(), local_claim: (local_claim, details) });

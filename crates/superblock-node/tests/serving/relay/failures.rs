@@ -83,7 +83,8 @@ async fn only_a_claim_of_an_adjacent_block_is_requested_again_and_not_for_ever()
 #[tokio::test]
 async fn an_omitted_claim_is_pending_only_after_a_recent_reply_however_late() {
     let relay_timeout = Duration::from_millis(200);
-    let relay = Fixture::start(ServerLimits { relay_timeout, ..create_limits() });
+    let relay =
+        Fixture::start(ServerLimits { relay_timeout, relay_pending_hello_rate: 0, ..create_limits() });
     let (dead, late) = (MockMachine::start(&relay, 1).await, MockMachine::start(&relay, 2).await);
     dead.set_reaction(Reaction::Ignore);
     late.set_reaction(Reaction::AnswerAfter(4 * relay_timeout));
@@ -96,4 +97,16 @@ async fn an_omitted_claim_is_pending_only_after_a_recent_reply_however_late() {
     wait_until(async || fetch_marks().await == [false, true]).await;
     late.set_reaction(Reaction::Ignore);
     wait_until(async || fetch_marks().await == [false, false]).await;
+}
+
+#[tokio::test]
+async fn a_relay_with_few_wallets_marks_no_claim_as_pending() {
+    let relay = Fixture::start(ServerLimits { relay_timeout: Duration::from_millis(200), ..create_limits() });
+    let machine = MockMachine::start(&relay, 1).await;
+    let peers = [&machine.address];
+    set_peers(&relay, &peers).await;
+    wait_until(async || fetch_presence(&relay, &peers).await == [true]).await;
+    machine.set_reaction(Reaction::Ignore);
+    let reply: RelayedClaims = decode(&fetch_body(&relay, &create_request(&peers)).await).unwrap();
+    assert!(reply.list_claims().count() == 0 && !reply.is_pending(0), "{reply:?}");
 }
