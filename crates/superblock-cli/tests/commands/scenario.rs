@@ -116,6 +116,38 @@ fn phones_of_the_losing_side_follow_a_healed_partition() {
     run_small_version("partition.toml", 10_000);
 }
 
+/// `heavier_side` replaces that of the shipped scenario, in which nodes 16 to 18 are the monitors, and 19 and 20 the entries.
+fn run_partition_with_monitors(heavier_side: &str) {
+    let text = read_shipped_scenario("partition-with-monitors.toml");
+    assert!(text.contains("[[0, 1, 16, 19]]"));
+    run_scenario_text(&text.replace("0, 1, 16, 19", heavier_side), "--blocks 5000 --load-factor 0.1");
+}
+
+#[test]
+fn no_lighter_tip_wins_with_most_monitors_on_the_lighter_side_and_an_entry_on_each() {
+    run_partition_with_monitors("0, 1, 16, 19");
+}
+
+#[test]
+fn no_lighter_tip_wins_with_only_two_peers_on_the_heavier_side() {
+    run_partition_with_monitors("0, 1");
+}
+
+#[test]
+fn no_lighter_tip_wins_with_most_monitors_on_the_lighter_side_and_the_entries_on_the_heavier() {
+    run_partition_with_monitors("0, 1, 2, 3, 4, 5, 16, 19, 20");
+}
+
+#[test]
+fn no_lighter_tip_wins_with_most_monitors_on_the_heavier_side_and_the_entries_on_the_lighter() {
+    run_partition_with_monitors("0, 1, 16, 17");
+}
+
+#[test]
+fn no_lighter_tip_wins_with_most_monitors_on_the_heavier_side_and_an_entry_on_each() {
+    run_partition_with_monitors("0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 19");
+}
+
 #[test]
 fn nodes_with_old_empty_and_forked_disks_catch_up() {
     run_small_version("disk-recovery.toml", 60_000);
