@@ -10,6 +10,7 @@ All three counted a node only after a request for its claim. No scenario and no 
 | Excuse a node that missed the wallet's deadline for undrawn machines. | Rejected. It would have hidden the lighter tips in a burst, below. |
 | Bind the sync to each stated tip. | A false violation in the simulator: an entry left an orphaned branch, and the sync adopted an ancestor of its new tip. |
 | Bind it to a hello that follows the same node's claim. | 4 reports in one run of `monitors-mixed`: the network reorganized by one block during the sync, and the adopted tip was the one that those peers had claimed in it. That tip was correct during the call, so the claims replace the hellos. |
+| Demand the floor whenever a request for a claim stays unanswered. | False reports in 2 of 16 runs of `monitors-honest-faults`: an unattested sync asked an undrawn entry, whose hello had named a tip that the winner beat. Such a ready tip of an honest node now binds in place of the floor. |
 | In `audit/`, go on guessing streams from their sizes. | Rejected: see [K45](bugs/k45-audit-guessed-streams.md). |
 | In the simulator, call a lighter tip wrong also after a lost packet or a fault of that machine. | Rejected, because no wallet can tell that from a staller. Such syncs are counted as `overruled_answer`. |
 
@@ -39,3 +40,4 @@ The scenario has 16 peers, 3 monitors and 2 entries, in five positions, with thr
 
 - An unattested sync ignored the marks of the one monitor that it reached, and marks that came after the draw.
 - In a burst, the few nodes of the heavier side serve every phone's audit, and missed the deadline of an undrawn machine. The simulator has no CPU time, and did not show that.
+  Since such a tip gets a whole timeout after any sign of load, one run of all five positions had no lighter tip.

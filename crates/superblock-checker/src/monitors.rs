@@ -16,7 +16,7 @@ use super::{
     promise::{Promise, PromiseResults, describe_block},
     syncs::{SyncChecker, describe_sync},
 };
-use crate::recording::{ContactRecord, LoadRecord, SyncRecord};
+use crate::recording::{AnswerRecord, ContactRecord, LoadRecord, SyncRecord};
 
 /// The marks that the honest monitors have logged.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -102,9 +102,14 @@ impl SyncChecker<'_> {
             return None;
         }
         // A wrong reply over Noise refutes a hostile peer, which has then been heard.
+        // An honest node that has stated a ready tip may be an undrawn entry, and `check_answers` holds the sync to that tip.
         let is_unheard = |contact: &&ContactRecord| {
-            contact.answered_us.is_none()
-                && (!contact.has_other_reply || is_honest(&load.peers[contact.peer].key))
+            let key = &load.peers[contact.peer].key;
+            let is_stated =
+                |answer: &AnswerRecord| answer.node == *key && matches!(answer.stated_tip, Some((_, true)));
+            let is_heard =
+                if is_honest(key) { sync.answers.iter().any(is_stated) } else { contact.has_other_reply };
+            contact.answered_us.is_none() && !is_heard
         };
         let unheard_peer = sync.contacts.iter().find(is_unheard).map(|contact| &load.peers[contact.peer]);
         if unheard_peer.is_none() && !is_attested {

@@ -125,3 +125,15 @@ fn catches_an_attested_sync_below_the_floor_that_has_heard_every_peer() {
     };
     assert_violations(adopt_below_floor, &[MonitorFloor]);
 }
+
+#[test]
+fn stated_tip_of_an_honest_node_without_a_claim_replaces_the_floor() {
+    for (is_ready, expected) in [(true, &[NoLighterTip][..]), (false, &[MonitorFloor])] {
+        let state_tip = |run: &mut Run| {
+            run.adopt_fork_without_honest_peer(3);
+            let stated_tip = Some((superblock_wire::message::shorten_hash(&run.new.tip().hash), is_ready));
+            run.sync.answers.push(AnswerRecord { node: NODES[1], time_us: 210, stated_tip });
+        };
+        assert_violations(state_tip, expected);
+    }
+}
