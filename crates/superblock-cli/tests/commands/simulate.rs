@@ -8,7 +8,7 @@ fn experiments_print_their_rows_and_a_sync_can_be_replayed() {
     let replay = workspace.run_json("simulate replay 1 4 --maximum-depth 200", 0);
     assert!(replay["description"].as_str().unwrap().contains("peer 7: "), "{replay}");
     let partition = workspace.run_json("simulate partition --blocks 10000 --syncs 2", 0);
-    assert_eq!(partition["rows"].as_array().unwrap().len(), 12);
+    assert_eq!(partition["rows"].as_array().unwrap().len(), 24);
     let replay = workspace.run_json("simulate replay --experiment partition 11 1 --blocks 10000", 0);
     assert!(replay["description"].as_str().unwrap().starts_with("judgement: honest_tip"), "{replay}");
     assert!(workspace.run_command("simulate replay --experiment delay 8 0", 1).stderr.contains("has 8 rows"));
