@@ -34,7 +34,7 @@ The limit is 550 KB after gzip. Each row includes those above it, and other chan
 | legacy symbol names, so that the instances of a generic function are adjacent | 548 |
 | `memory.copy` instead of inlined copies | 530 |
 
-Skipping `local-cse`, `ssa-nomerge` and `merge-locals` later gave about 3 KB more, and `--flatten --rereloop` would give 2 KB.
+Skipping `local-cse`, `ssa-nomerge` and `merge-locals` later gave about 3 KB more.
 `wasm-opt -Oz` alone gained 5 KB, and `-Z inline-mir=no` nothing.
 A panic is now a trap without a message. Each poll runs inside a JavaScript `try`, so that the calls reject instead of hanging; no test causes one.
 Numbers cross as `bigint`, because the serializer refuses a `number` above 2^53, and a hostile claim can have any height.
@@ -56,7 +56,9 @@ The fixes of the verifier and the sync took the module from 531 to 568 KB. To fi
 After `LiteMap`, the frame limit gains less: limits of 0, 16 and 64 bytes gave 527,565, 523,786 and 522,287.
 `LiteMap` iterates in the order of `BTreeMap`, so no decision changes, and all platforms use it, so the native tests cover the browser's code.
 An insertion moves the later entries. So the maps by transaction id remain B-trees, and so do those that need `range` or are stored.
-On 565,505 bytes, `wasm-opt --low-memory-unused` gained 3 KB and `--gufa` 1 KB, and LLVM's inline thresholds 0 and 25 cost 3 and 15 KB.
+
+With both, and with further fixes, the module had 532,265 bytes. **`wasm-opt --low-memory-unused`** gave 529,908, and adding **`--flatten --rereloop -Oz -Oz`** gave 527,158.
+On an earlier build, `--gufa` gained 1 KB, and LLVM's inline thresholds 0 and 25 cost 3 and 15 KB.
 
 ## Time
 

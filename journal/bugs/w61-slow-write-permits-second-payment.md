@@ -17,3 +17,5 @@ Failing every load until the swap settles was rejected: one swap that never sett
 
 A slow first read of a sync had counted as a suspension. The first correction hid a real freeze during that read too, so the sync ended with `deadline`.
 A freeze is now a gap of over 5 s between two polls of the wait, which a timer makes while the storage is merely slow. Test: `a freeze during a sync's first read of the storage starts the sync again`.
+
+**Open.** Each wait for the storage has its own second of grace, so a call with two waits after its timeout returns 2 s late instead of 1 s. Expected failure: `a send waits for a stalled storage until 1 s after its timeout`.

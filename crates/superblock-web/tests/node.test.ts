@@ -195,6 +195,20 @@ test("a freeze during a sync's first read of the storage starts the sync again",
   await devnet.expectHonestTip(await client.sync({ timeoutMs: 10_000 }));
 });
 
+test("a send waits for a stalled storage until 1 s after its timeout", { todo: "W61: expected to fail" }, async () => {
+  const measureSend = async (_: unknown, stalledIndex: number) => {
+    const storage = new MemoryStorage();
+    const client = await WalletClient.open(devnet.networkText, { storage });
+    const compareAndSwap = storage.compareAndSwap.bind(storage);
+    let swapIndex = 0;
+    storage.compareAndSwap = (expected, bytes) =>
+      swapIndex++ === stalledIndex ? new Promise(() => {}) : compareAndSwap(expected, bytes);
+    return (await client.send(new TextEncoder().encode(`stalled ${stalledIndex}`), { timeoutMs: 1500 })).elapsedMs;
+  };
+  const durationsMs = await Promise.all(Array.from({ length: 3 }, measureSend));
+  assert.ok(Math.max(...durationsMs) < 3000, `${durationsMs} ms`);
+});
+
 test("a send that another client withdraws before a connection is ready never leaves", async (context) => {
   let isHolding = true;
   const entry = await startEntry(entryNode, (socket) =>
