@@ -19,12 +19,12 @@ use std::{collections::BTreeSet, time::Duration};
 use superblock_verifier::{ClaimKind, Endpoint, PeerIndex, RequestId, TipIndex};
 use superblock_wire::relay::PENDING_DURATION;
 
-use super::{
-    relays::RELAY_SERVICE_TIME,
-    state::{Purpose, SyncState},
-};
+use super::state::{Purpose, SyncState};
 use crate::scheduler::{Need, Priority, Scheduler};
 
+/// A relay starts a batch at this interval, and then waits for a silent peer for at most 400 ms.
+pub(super) const BATCH_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const RELAY_SERVICE_TIME: Duration = BATCH_INTERVAL.saturating_add(Duration::from_millis(400));
 /// It outlasts a restart, and the full attempts that are under way when a dead peer returns.
 const HOLD_DURATION: Duration = PENDING_DURATION.saturating_add(Duration::from_secs(2));
 /// The same for a *down* peer. Every sync asks it, so a hostile one must not be able to delay them for long.
@@ -36,15 +36,6 @@ const LONGEST_RETRY_DELAY: Duration = Duration::from_millis(1200);
 const FURTHER_HELLO_LIMIT: u32 = 2;
 /// The requests for a held claim before the first of those, if the sync has a quorum. They take 3.5 s, which outlasts most pauses.
 const UNCHECKED_REQUEST_COUNT: u32 = 4;
-
-/// The times of a sync's holds, in link time.
-#[derive(Debug, Default)]
-pub(super) struct HoldTimes {
-    /// Set by the first hold.
-    end: Option<Duration>,
-    /// Set by the first hold for a *down* peer.
-    down_peer_end: Option<Duration>,
-}
 
 /// The relay requests for held claims.
 #[derive(Debug, Default)]

@@ -2,19 +2,8 @@
 
 use superblock_verifier::{Endpoint, PeerIndex};
 
-use super::state::SyncState;
+use super::state::{Load, SyncState};
 use crate::requests::Machine;
-
-/// What the machines' replies say about the network. None of it is authenticated, so it only delays requests.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Load {
-    #[default]
-    Idle,
-    /// A machine is busy, and at most two thirds of the draw have said that they are not. The idle side of a fork is heard first.
-    Suspected,
-    /// Also, a quarter of the machines that have answered are busy and have no disputed tip.
-    Reported,
-}
 
 impl SyncState {
     pub(in crate::sync) fn may_be_loaded(&self) -> bool {

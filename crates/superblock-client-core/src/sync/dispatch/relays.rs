@@ -15,7 +15,7 @@ use superblock_wire::relay::MAXIMUM_RELAYED_PEERS;
 
 use super::{
     claims::is_awaiting_claim,
-    holds::Holds,
+    holds::{BATCH_INTERVAL, Holds, RELAY_SERVICE_TIME},
     state::{Purpose, SyncState},
 };
 use crate::{
@@ -24,9 +24,6 @@ use crate::{
     sync::{Transport, plan::Plan},
 };
 
-/// A relay starts a batch at this interval, and then waits for a silent peer for at most 400 ms.
-const BATCH_INTERVAL: Duration = Duration::from_millis(50);
-pub(super) const RELAY_SERVICE_TIME: Duration = BATCH_INTERVAL.saturating_add(Duration::from_millis(400));
 /// The most relay requests for one claim once the sync has a quorum, and the most to one source.
 const REQUEST_LIMIT: usize = 3;
 const SOURCE_REQUEST_LIMIT: usize = 2;

@@ -15,7 +15,6 @@ use superblock_wire::{
     relay::{MAXIMUM_RELAYED_PEERS, RelayRequest},
 };
 
-use super::{holds::HoldTimes, load::Load};
 use crate::{
     entries::{Admission, EntrySearch},
     requests::{
@@ -110,6 +109,26 @@ impl Protocol for Verifier {
             Part::Query(request) => self.add_body(id, request, body),
         }
     }
+}
+
+/// What the machines' replies say about the network. None of it is authenticated, so it only delays requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Load {
+    #[default]
+    Idle,
+    /// A machine is busy, and at most two thirds of the draw have said that they are not. The idle side of a fork is heard first.
+    Suspected,
+    /// Also, a quarter of the machines that have answered are busy and have no disputed tip.
+    Reported,
+}
+
+/// The times of a sync's holds, in link time.
+#[derive(Debug, Default)]
+pub(super) struct HoldTimes {
+    /// Set by the first hold.
+    pub(super) end: Option<Duration>,
+    /// Set by the first hold for a *down* peer.
+    pub(super) down_peer_end: Option<Duration>,
 }
 
 #[derive(Debug)]
