@@ -27,3 +27,6 @@ Test: `transaction_whose_flush_fails_is_neither_queued_nor_restored`.
 
 The same model flipped one bit of the third of 20 transactions, and a start silently kept 2. It now skips a batch with a wrong checksum, and logs the bytes that it cannot use. Damage to a length still loses
 the rest of the file. Test: `damaged_transaction_in_the_journal_loses_no_later_one`.
+
+**Found in that fix**, by a model that tested it and wrote none of it. Each POST held the journal's lock during its flush, and a reorg or a stop queued behind all of them: with 200 connections and flushes of 250 ms,
+SIGTERM took 95 s. POSTs now queue on a lock of their own. They still share no flush. Test: `reorg_does_not_wait_behind_queued_local_transactions`.

@@ -27,3 +27,9 @@ Test: `miner_that_knows_no_peer_names_the_unheard_tip_only_until_a_ready_peer_sh
 
 **Still open.** A running miner without known peers also waits for `trusted_tip` after its clock has stepped ahead by over 10 block intervals. A virtual machine that is resumed from an old snapshot sees the same step
 against its uptime, and must not mine.
+
+**Open**, found by a model that tested these fixes and wrote none of them. The cases are in `cases/open`.
+
+- A new, empty miner has the inputs of one that has lost its disk, so it waits for every listed peer (N68). 0.5.0 started it with most. The manual now puts the first miner on the machine that has the history.
+- `trusted_tip` does not release a miner whose only running peer is a restored miner, and a corrected value needs a start or a reload without it (N68).
+- After the loss of its whole disk, a miner obeys a stale `trusted_tip`. A lagging ready peer releases a restored miner that knows no peers. Both reversed a stable payment.

@@ -135,6 +135,7 @@ impl TransactionPool {
     ) -> Result<Hash, SubmitError> {
         transaction.check_size()?;
         let insert = |transaction| self.insert(transaction, Origin::Local, RankClass::default(), &load_view);
+        let _submission_guard = self.submission_lock.lock();
         let mut guard = self.journal.lock();
         let Some(journal) = guard.as_mut() else { return insert(transaction) };
         let mut result = Ok(transaction.compute_id());

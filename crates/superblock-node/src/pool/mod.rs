@@ -95,6 +95,8 @@ pub(crate) struct TransactionPool {
     reservation: Mutex<Option<FileReservation>>,
     /// Also set there, and locked before all others.
     journal: Mutex<Option<Journal>>,
+    /// Local transactions queue here, so that a reorg or a stop waits for at most one of their flushes.
+    submission_lock: Mutex<()>,
     eviction_counter: Counter,
     /// Expires when [`Self::update_announced_ids`] has work.
     pub update_timer: UpdateTimer,
@@ -140,6 +142,7 @@ impl TransactionPool {
             overflow_files: Mutex::default(),
             reservation: Mutex::default(),
             journal: Mutex::default(),
+            submission_lock: Mutex::default(),
             eviction_counter: metrics.pool_eviction_count.clone(),
             update_timer: UpdateTimer::default(),
             is_mined_locally: AtomicBool::new(false),

@@ -502,6 +502,31 @@ fn transaction_whose_flush_fails_is_neither_queued_nor_restored() {
 }
 
 #[test]
+fn reorg_does_not_wait_behind_queued_local_transactions() {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    const THREAD_COUNT: usize = 30;
+    let directory = TestDirectory::new();
+    let (Fixture { pool, chain, .. }, flush_count) = (restart_pool(&directory), AtomicUsize::new(0));
+    let flush_slowly = |_: &_| {
+        flush_count.fetch_add(1, SeqCst);
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        for transaction in (0..THREAD_COUNT).map(|index| create_transaction(index as _, 256)) {
+            scope.spawn(|| pool.insert_after_flush(transaction, || chain.clone(), flush_slowly).unwrap());
+        }
+        while flush_count.load(SeqCst) < 2 {
+            std::thread::yield_now();
+        }
+        let first_count = flush_count.load(SeqCst);
+        pool.end_recovery();
+        let awaited_count = flush_count.load(SeqCst) - first_count;
+        assert!(awaited_count < THREAD_COUNT / 2, "the journal was locked for {awaited_count} flushes");
+    });
+}
+
+#[test]
 fn damaged_transaction_in_the_journal_loses_no_later_one() {
     let directory = TestDirectory::new();
     let Fixture { pool, chain, .. } = restart_pool(&directory);
