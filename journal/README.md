@@ -28,6 +28,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [admission](admission.md) | Admission: the entry decides who is served when | |
 | [admission-check](admission-check.md) | Checking the promises of admission on real processes | |
 | [advisory-tips](advisory-tips.md) | Advisory tips | |
+| [answering-nodes](answering-nodes.md) | Checking every node that answers | |
 | [backup](backup.md) | Backup and restore as commands | |
 | [baseline](baseline.md) | The baseline | |
 | [bindings](bindings.md) | Asynchronous calls and packages | |

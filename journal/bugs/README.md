@@ -122,6 +122,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w67-repeated-payment](w67-repeated-payment.md) | W67: one hostile peer lowered the count of a repeated payment |
 | [w68-false-not-found](w68-false-not-found.md) | W68: five denials gave `not_found` while three peers had not answered |
 | [w72-old-list-removes-entries](w72-old-list-removes-entries.md) | W72: a list of 0.4.0 removed a wallet's entries |
+| [w77-cookies-block-entry](w77-cookies-block-entry.md) | W77: a site's cookies blocked its entry |
 | [w78-frozen-tab-blocks-others](w78-frozen-tab-blocks-others.md) | W78: a tab that is frozen during a write blocks the others |
 | [w79-python-exit-and-main-thread](w79-python-exit-and-main-thread.md) | W79: Python does not exit beside a follower, and calls fail after the main thread |
 | [w80-fork-inherits-watchlist-lock](w80-fork-inherits-watchlist-lock.md) | W80: a forked child deadlocks on the watchlist |
@@ -167,11 +168,13 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [n53-dead-peers-displace-blocking-mark](n53-dead-peers-displace-blocking-mark.md) | N53: dead peers displace the mark of a peer that blocks syncs |
 | [n54-ipv4-monitors-mark-dual-stack-peers](n54-ipv4-monitors-mark-dual-stack-peers.md) | N54: monitors without IPv6 mark every dual-stack peer |
 | [n55-monitor-attests-stale-tip](n55-monitor-attests-stale-tip.md) | N55: monitors that lose TCP attest a stale tip |
+| [n56-reorg-of-shared-payments](n56-reorg-of-shared-payments.md) | N56: a reorg of payments that both chains hold stopped commits |
 | [n57-start-during-clock-step](n57-start-during-clock-step.md) | N57 (K19): a miner that started during a step of all clocks stopped the network |
 | [n58-dead-node-stops-miner](n58-dead-node-stops-miner.md) | N58 (K20): one dead or delisted node held a miner |
 | [n59-reservation-stops-miner](n59-reservation-stops-miner.md) | N59, K21: a restored pool's reservation took the space for its blocks |
 | [n60-outage-restarts-fork](n60-outage-restarts-fork.md) | N60: each outage restarted a fork's download |
 | [n61-polls-exceed-outbound-limit](n61-polls-exceed-outbound-limit.md) | N61: a node kept up to 29 outbound peers |
+| [n62-repair-memory](n62-repair-memory.md) | N62: a repair during a catch-up exceeded the stated memory |
 | [n63-slow-source](n63-slow-source.md) | N63: one slow source doubled a short catch-up |
 | [n64-shared-step-confirms-clock](n64-shared-step-confirms-clock.md) | N64: a step that the seeds had shared confirmed a wrong clock for an hour |
 | [n65-disk-stall-silences-node](n65-disk-stall-silences-node.md) | N65, N66: a stalled disk silenced the honest peer, and a lighter fork won |
@@ -188,6 +191,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [l11-new-list-collapses-network](l11-new-list-collapses-network.md) | L11: publishing a list collapsed the network |
 | [l12-sync-stops-sending](l12-sync-stops-sending.md) | L12: a sync stopped sending when all peers were marked |
 | [l13-drains-halve-capacity](l13-drains-halve-capacity.md) | L13: two drains give healthy peers marks of 10 minutes |
+| [l16-slow-recovery-after-faults](l16-slow-recovery-after-faults.md) | L16: slow recovery after overlapping faults (open) |
 | [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
 | [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |
 | [o3-forgotten-rotation](o3-forgotten-rotation.md) | O3: a restored node forgot the publisher's rotation |
@@ -226,6 +230,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [o41-failed-start-hides-changed-key](o41-failed-start-hides-changed-key.md) | O41: a failed start hid a changed key |
 | [o42-path-not-utf-8](o42-path-not-utf-8.md) | O42: four commands panicked on a path that is not UTF-8 |
 | [o43-key-path-resolved](o43-key-path-resolved.md) | O43: `backup` failed after an update of the key's secret |
+| [o48-admission-reads-host-usage](o48-admission-reads-host-usage.md) | O48, in part: admission measured the host's cores |
 | [o49-damaged-key-passes](o49-damaged-key-passes.md) | O49: a key file with a flipped bit passed every check |
 | [o50-restore-from-running-node](o50-restore-from-running-node.md) | O50: a restore from a running node's directory installed a corrupt store |
 | [o51-edit-drops-monitors](o51-edit-drops-monitors.md) | O51: an edit of the list dropped the network file's monitors |
@@ -253,5 +258,9 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [k27-any-certificate](k27-any-certificate.md) | K27: `wss://` accepts any certificate, and the manual did not say so |
 | [k30-colluding-outbound-peers](k30-colluding-outbound-peers.md) | K30: two colluding outbound peers held each block for 10 s |
 | [k5-k6-unreached-machines](k5-k6-unreached-machines.md) | K5, K6: an honest machine that the wallet never reaches |
+| [k28-entry-memory-and-authentication](k28-entry-memory-and-authentication.md) | K28: the public listener's memory, and five doubts about authentication |
+| [k43-unexplained-wrong-tips](k43-unexplained-wrong-tips.md) | K43: four wrong tips under an overload were never explained |
+| [k44-unproved-window-fix](k44-unproved-window-fix.md) | K44: the window rule under a reported load was not proved on real processes |
+| [k45-audit-guessed-streams](k45-audit-guessed-streams.md) | K45: the second checker guessed what a stream carried |
 | [p108-unready-peer-in-unattested-sync](p108-unready-peer-in-unattested-sync.md) | P108: an unattested sync verified although a drawn peer was catching up |
 | [repeated-and-stale-sends-in-results](repeated-and-stale-sends-in-results.md) | Repeated and stale sends in results, and two faults of the state file |
