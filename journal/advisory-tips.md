@@ -33,6 +33,10 @@ A model that had not written the design read it for holes.
 | A missed deadline needs no control | An outage of 0.5 s gave the lighter tip in the simulator | A hello to another machine, and new requests after an outage |
 | The *down* peers are those that the draw has excluded | A model that extended the checkers saw lighter tips after late marks, in unattested syncs, and with all monitors on the heavier side | They follow each attestation, and an unattested sync asks the monitors |
 | Under load, 1.2 s more, and only for a machine that says it is busy | In a burst on real processes, 3 to 6 of 238 syncs verified the lighter tip after a signed heavier claim. The two heavier nodes got every audit, and were the slowest before they said so. | 5 s for each round after any sign of load. Six marked stallers then cost a busy network 6.1 s a sync instead of under 2 s (T75). A wrong tip is worse. |
+| An attestation is no claim | A model that tested the fix got the lighter tip 30 times of 30 beside one monitor that attested a lead of 50 blocks | It is one if it is heavier and not near |
+| One repeat of a request | At 10% loss, 22 of 300 simulated syncs by datagram and 53 over TCP dropped an honest entry | Up to 8 flights to an unmarked machine, and 1.5 s for TCP after a first answer: 5 and 4. With 5 s for TCP it was 2, but forgers then cost 7 s. |
+| Two addresses of a *down* peer | Two IPv6 addresses hid its IPv4 one | Eight |
+| 400 ms for a claim over TCP too | A heavier side 280 ms away was dropped after its connect | A completed connect adds one timeout |
 
 ## What cannot be told apart
 
@@ -57,5 +61,7 @@ T75 stays open. The slowest of those syncs find an entry only after 0.8 to 1.15 
 
 ## Known gaps
 
+- A sewn chain can pass 12 samples, and then costs each sync 5 s.
+- A listed entry that misses its one hello is not asked again, so a phone without UDP can miss a heavier side that has no peer.
 - Under load no link check runs, and each *down* peer gets one datagram.
 - If a hostile drawn peer claims the same lighter tip as an honest undrawn machine, its false ancestors can move the start of the winner's audit. This is from reading, and was not reproduced.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use superblock_chain::{Header, Work};
 use superblock_wire::{
-    Claim, ClaimDetails, Complaint,
+    Attestation, Claim, ClaimDetails, Complaint,
     message::{ShortHash, shorten_hash},
 };
 
@@ -64,6 +64,9 @@ pub(crate) struct AdvisoryMachine {
     claim: Option<AdvisoryClaim>,
     /// Whether the monitors' floor replaces the audit against a tip with no more work.
     pub(crate) accepts_floor: bool,
+    /// Whether its claim is only a monitor's attestation. That counts if it is heavier and not near: each new block or shallow reorg
+    /// that reaches a monitor first would otherwise send all clients to it.
+    is_attestation: bool,
     request: Option<AdvisoryRequest>,
     /// The time that its ended requests have taken.
     used_duration: Duration,
@@ -197,6 +200,23 @@ impl Evidence {
         true
     }
 
+    /// Adds the ready `attestation` of the monitor with the node index `peer` as its claim.
+    pub(crate) fn add_attested_claim(&mut self, peer: usize, attestation: &Attestation) {
+        let endpoint = Endpoint { peer, replica: 0 };
+        if peer < self.peers.len() && self.find_drawn_peer(endpoint).is_none() {
+            self.advisory_machines
+                .entry(endpoint)
+                .or_insert(AdvisoryMachine { is_attestation: true, ..AdvisoryMachine::default() });
+            self.add_advisory_claim(
+                endpoint,
+                RequestId::default(),
+                &attestation.claim,
+                Some(&attestation.details),
+                None,
+            );
+        }
+    }
+
     /// Makes the advisory claims of `peer` stand, if it is drawn or promoted. They end no window.
     pub(crate) fn move_advisory_claims(&mut self, peer: PeerIndex) {
         if self.find_drawn_peer(Endpoint { peer: peer.0, replica: 0 }).is_none() {
@@ -241,10 +261,12 @@ impl Evidence {
 
     /// Returns the undrawn machines that have stated a tip and are not dismissed, each with its heaviest.
     pub(crate) fn list_stated_tips(&self) -> impl Iterator<Item = (Endpoint, StatedTip)> {
-        self.list_open_machines().filter_map(|(endpoint, machine)| {
-            let claimed = machine.claim.as_ref().map(|own| StatedTip::from_claim(&own.claim));
-            Some((endpoint, machine.stated_tip.into_iter().chain(claimed).max_by_key(|tip| tip.work)?))
-        })
+        self.list_open_machines().filter(|(_, machine)| !machine.is_attestation).filter_map(
+            |(endpoint, machine)| {
+                let claimed = machine.claim.as_ref().map(|own| StatedTip::from_claim(&own.claim));
+                Some((endpoint, machine.stated_tip.into_iter().chain(claimed).max_by_key(|tip| tip.work)?))
+            },
+        )
     }
 
     /// Returns the gaps that are probable if the winner has about the work of `expected`: those against the tips that are too far
@@ -263,9 +285,9 @@ impl Evidence {
                     && !is_claimed(tip)
             };
             let gap = match &machine.claim {
-                Some(own) => {
-                    (own.claim.tip.header.work > named_work).then_some(AdvisoryGap::Heavier(own.record.tip))
-                }
+                Some(own) => (own.claim.tip.header.work
+                    > if machine.is_attestation { work.saturating_add(margin) } else { named_work })
+                .then_some(AdvisoryGap::Heavier(own.record.tip)),
                 None => (machine.may_get_claim_request() && machine.stated_tip.is_some_and(is_distant))
                     .then_some(AdvisoryGap::Claim),
             };
@@ -301,7 +323,9 @@ impl Evidence {
     fn find_claim_gap(&self, winner: TipIndex, machine: &AdvisoryMachine) -> Option<AdvisoryGap> {
         let AdvisoryClaim { record, claim, .. } = machine.claim.as_ref()?;
         let (own, other) = (self.get_tip(winner), self.get_tip(record.tip));
-        if other.contradiction.is_some() || self.is_on_chain(winner, record.tip) {
+        let is_ignored =
+            machine.is_attestation && (other.block.work <= own.block.work || self.is_near(winner, record));
+        if is_ignored || other.contradiction.is_some() || self.is_on_chain(winner, record.tip) {
             return None;
         }
         if other.block.work > own.block.work {

@@ -65,6 +65,7 @@ impl Evidence {
             monitor.tips.retain(|other| *other != tip);
             monitor.tips.push(tip);
             monitor.attestation = Some(attestation.clone());
+            self.add_attested_claim(self.peers().len() + index, attestation);
         }
     }
 

@@ -294,6 +294,8 @@ fn the_classifier_finds_a_planted_lighter_tip_under_the_third_promise() {
         let mut record = sync.setup.run_sync();
         assert!(!sync.classify_sync(&record).is_violation());
         (record.outcome.is_attested, record.outcome.peers) = (true, Vec::new());
+        // A monitor's direct answer would make the planted tip break the first promise too.
+        record.monitors.iter_mut().for_each(|monitor| (monitor.answers, monitor.claims) = Default::default());
         assert_eq!(sync.classify_adoption(&record, fork_tip), expected);
     }
 }

@@ -19,13 +19,18 @@ use crate::{
 /// The most *down* peers that a sync asks, on an idle and on a loaded network. Dead ones must not hide those behind a partition.
 const IDLE_DOWN_PEER_COUNT: usize = 8;
 const LOADED_DOWN_PEER_COUNT: usize = 3;
-/// The most machines of one such peer that it asks. Two cover both address families.
-const DOWN_MACHINE_COUNT: usize = 2;
+/// The most machines of one such peer that it asks. The client may have no route to most of a name's addresses.
+const DOWN_MACHINE_COUNT: usize = 8;
 
 /// A round with up to this many blocks, such as a screen, goes to all claimants of its tip at once.
 const SMALL_ROUND_BLOCK_COUNT: usize = 16;
 /// A request is sent again after this time, because its deadline has no room for a retransmission timeout.
 const REPEAT_DELAY: Duration = Duration::from_millis(150);
+/// The interval and the limit of its further flights. A marked peer is probably dead or hostile, and can answer each with a flood, so it gets two.
+const REPEAT_INTERVAL: Duration = Duration::from_millis(40);
+const FLIGHT_LIMIT: u32 = 8;
+/// The time for two or three TCP retransmissions of one segment.
+const RETRANSMISSION_DURATION: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, Default)]
 pub(super) struct AdvisoryRequests {
@@ -154,12 +159,17 @@ impl AdvisoryRequests {
             };
             scheduler.serve_requests(state, Need::new(&[id], priority));
             let entry = &state.table.entries()[&id];
-            if entry.flight_count == 1
+            let delay = if entry.flight_count == 1 { REPEAT_DELAY } else { REPEAT_INTERVAL };
+            if (1..if is_down || state.is_marked(endpoint) { 2 } else { FLIGHT_LIMIT })
+                .contains(&entry.flight_count)
+                && !entry.has_datagram_failure
+                && entry.uses_datagrams
                 && entry.progress_at.is_none()
                 && !state.may_be_loaded()
-                && scheduler.is_due(state.verifier.timeouts(), entry.flight_at + REPEAT_DELAY)
+                && scheduler.is_due(state.verifier.timeouts(), entry.flight_at + delay)
             {
                 state.table.send(&mut state.verifier, id, Carrier::Datagram);
+                scheduler.wake_at(state.now() + REPEAT_INTERVAL);
             }
         }
         let start_time =
@@ -204,9 +214,14 @@ impl AdvisoryRequests {
 fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration {
     let (entry, policy) = (&state.table.entries()[&id], state.evidence().policy());
     let (endpoint, machine) = (entry.endpoint, state.table.get_machine(entry.endpoint));
-    // The rest of a partial answer takes another round trip.
-    let timeout_count = u32::from(entry.progress_at.is_some())
+    // The rest of a partial answer takes another round trip, and so does the first answer after a connect.
+    let has_connected = machine.answered_at.is_none()
+        && entry.get_stream_activity().is_some_and(|(_, is_connected)| is_connected);
+    let timeout_count = u32::from(entry.progress_at.is_some() || has_connected)
         .max(2 * u32::from(state.get_machine(endpoint).has_local_delay && machine.answered_at.is_none()));
+    // The client cannot repeat a lost TCP segment, and the kernel's retransmissions take longer than the deadline.
+    let may_retransmit =
+        !state.has_datagram_answer() && !state.get_machine(endpoint).answered_rounds.is_empty();
     let gap = plan.advisory.gaps.iter().find(|(other, _)| *other == endpoint).map(|(_, gap)| *gap);
     state.verifier.get_advisory_timeout() * timeout_count
         + state.table.get_spread_allowance() * u32::from(machine.answered_at.is_some())
@@ -220,6 +235,7 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
             {
                 policy.request_timeout
             }
+            Some(AdvisoryGap::Heavier(_)) if may_retransmit => RETRANSMISSION_DURATION,
             Some(AdvisoryGap::Claim)
                 if machine.is_busy && (machine.greeting.is_some() || state.has_load_witness(plan)) =>
             {

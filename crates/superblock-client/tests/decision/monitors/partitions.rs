@@ -238,8 +238,7 @@ fn dead_peers_distance_and_a_missing_signing_key_do_not_hide_the_heavier_side() 
     };
     for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
         setup.peers[LIST_LENGTH - 7..LIST_LENGTH - 1].fill(SimulatedPeer::new_silent());
-        setup.peers[LIST_LENGTH - 1].round_trip =
-            to_duration(if setup.options.transport == Transport::Datagrams { 300 } else { 150 });
+        setup.peers[LIST_LENGTH - 1].round_trip = to_duration(300);
         assert_adopts_honest_tip(&setup.run_sync());
     }
     let partition = Partition { heavier_peer_count: 0, entry: Some(Side::Heavier), ..partition };
@@ -273,6 +272,58 @@ fn an_unattested_sync_follows_the_marks_of_one_monitor_or_asks_the_monitors() {
             assert_adopts_honest_tip(&record);
         }
     }
+}
+
+#[test]
+fn one_monitor_on_the_heavier_side_is_followed() {
+    let partition =
+        Partition { heavier_peer_count: 0, heavier_monitor_count: Some(1), entry: None, load: Load::Idle };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+        assert_adopts_honest_tip(&setup.run_sync());
+        setup.monitors[1..].fill(SimulatedMonitor::new(SimulatedPeer::new_silent()));
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+}
+
+#[test]
+fn the_last_address_of_a_down_peer_is_asked() {
+    let partition = Partition {
+        heavier_peer_count: 1,
+        heavier_monitor_count: Some(0),
+        entry: Some(Side::Lighter),
+        load: Load::Idle,
+    };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+        let replicas = vec![SimulatedPeer::new_silent(), setup.peers[LIST_LENGTH - 1].clone()];
+        setup.peers[LIST_LENGTH - 1] = SimulatedPeer { replicas, ..SimulatedPeer::new_silent() };
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+}
+
+/// A machine that loses every repeat is late, although it is honest.
+#[test]
+#[should_panic(expected = "T69: ")]
+fn a_loss_of_10_percent_does_not_hide_a_heavier_entry() {
+    let partition = Partition {
+        heavier_peer_count: 0,
+        heavier_monitor_count: Some(0),
+        entry: Some(Side::Heavier),
+        load: Load::Idle,
+    };
+    let setups = partition.set_up_syncs(&HONEST, &LIGHTER);
+    let lighter_counts = [0, 1].map(|index| {
+        let records = (0..300)
+            .map(|seed| SyncSetup { seed, loss_probability: 0.1, ..setups[index].clone() }.run_sync());
+        let records = records.filter(|record| !record.entries[0].claims.is_empty());
+        records
+            .filter(|record| record.outcome.result.as_ref().is_ok_and(|chain| chain.tip() != HONEST.tip()))
+            .count()
+    });
+    assert!(
+        lighter_counts.iter().all(|count| *count <= 9),
+        "of 300 syncs by datagram and over Noise: {lighter_counts:?}"
+    );
+    assert!(lighter_counts == [0, 0], "T69: packet loss has made an honest entry late: {lighter_counts:?}");
 }
 
 #[test]
