@@ -65,3 +65,18 @@ T75 stays open. The slowest of those syncs find an entry only after 0.8 to 1.15 
 - A listed entry that misses its one hello is not asked again, so a phone without UDP can miss a heavier side that has no peer.
 - Under load no link check runs, and each *down* peer gets one datagram.
 - If a hostile drawn peer claims the same lighter tip as an honest undrawn machine, its false ancestors can move the start of the winner's audit. This is from reading, and was not reproduced.
+
+## Cost on an idle machine
+
+Release builds of 0.5.0 and d69f328e ran alternately, three times each, on a 32-core machine that did nothing else. Each run had the three scenarios at once, on 10 cores each, with `--blocks 20000`.
+The figures cover whole runs, so those with monitors include the time before the marks. No run had a violation. The build has all the wallet's fixes of that commit, so no difference is attributed to one of them.
+
+| scenario | 0.5.0 | d69f328e |
+|---|---|---|
+| `reorg-burst`: median ms | 423 to 425 | 431 to 433 |
+| its p99 ms | 1,810 | **2,410** |
+| `monitors-dead-peers`: median ms | 309 to 310 | **633** |
+| `monitors-stallers`: median ms | 342 to 350 | **717 to 724** |
+| its refusals, of 2,604 | 207 to 217 | 218 to 229 |
+
+The p99 of `reorg-burst` grew by exactly one round trip of its slowest phones, which have no monitors. The cause was not traced. One run of the new build took 98 s instead of 61 s, also for an unknown reason.
