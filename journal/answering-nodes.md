@@ -41,3 +41,10 @@ The scenario has 16 peers, 3 monitors and 2 entries, in five positions, with thr
 - An unattested sync ignored the marks of the one monitor that it reached, and marks that came after the draw.
 - In a burst, the few nodes of the heavier side serve every phone's audit, and missed the deadline of an undrawn machine. The simulator has no CPU time, and did not show that.
   Since such a tip gets a whole timeout after any sign of load, one run of all five positions had no lighter tip.
+
+## Two gaps
+
+A model that read the checker and wrote none of it found these. Neither is closed.
+
+- Any honest node's ready hello replaces the check of an unattested sync's floor. If that node is then killed or paused, its answer binds nothing either, so neither check runs. The floor should be skipped only if that tip binds.
+- A claim overrides the same node's later hellos at any depth, although a reorg of one block motivated that. It can hide a change during the call.

@@ -14,3 +14,8 @@ Cases: `partition_hides_heavier_chain`, `monitors_exclude_peers_with_heaviest_ch
 **Tests.** `decision/monitors/partitions.rs` and `undrawn_machines.rs`.
 
 **Cost.** See [advisory-tips.md](../advisory-tips.md#costs). No format or message has changed.
+
+**Open**, found by a model that tested the last fixes and wrote none of them. The cases are in `cases/open`.
+
+- `add_attested_claim` stores a monitor's heavier tip only for its first machine. With an IPv6 address listed first, an IPv4 phone verified the lighter tip in 24 of 24 syncs.
+- The 5 s apply to each round, so a staller's total is 30 s. One delayed attested syncs by 10 s, and unattested ones by 19 to 23 s. No test bounds that total.
