@@ -1,6 +1,6 @@
 """A wallet asks only the first machine of a monitor that attests a heavier chain, and verifies the lighter tip if that one is unreachable.
 
-Steps: as fix4-1. Monitor 1 and an unlisted miner lead by 50 blocks. The wallet has no IPv6 route, and reaches monitor 1 by IPv4.
+Steps: Monitor 1 and an unlisted miner lead by 50 blocks. The wallet has no IPv6 route, and reaches monitor 1 by IPv4.
 Expected: no sync verifies the lighter tip. Controls: the IPv4 address is listed first; and a name with both records.
 """
 import time

@@ -264,3 +264,4 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [k45-audit-guessed-streams](k45-audit-guessed-streams.md) | K45: the second checker guessed what a stream carried |
 | [p108-unready-peer-in-unattested-sync](p108-unready-peer-in-unattested-sync.md) | P108: an unattested sync verified although a drawn peer was catching up |
 | [repeated-and-stale-sends-in-results](repeated-and-stale-sends-in-results.md) | Repeated and stale sends in results, and two faults of the state file |
+| [flaky-unattested-partition](flaky-unattested-partition.md) | A partition's test required a check that its syncs do not need |

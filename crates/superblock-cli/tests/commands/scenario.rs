@@ -31,6 +31,11 @@ fn read_shipped_scenario(name: &str) -> String {
 }
 
 fn run_scenario_text(text: &str, flags: &str) -> Value {
+    run_and_count_checks(text, flags, true)
+}
+
+/// Only an attested sync has a floor to check. Without `has_attested_sync`, the run need not have one.
+fn run_and_count_checks(text: &str, flags: &str, has_attested_sync: bool) -> Value {
     let workspace = Workspace::new();
     workspace.write_file("scenario.toml", text);
     let report = workspace.run_json(&format!("scenario scenario.toml {flags} --no-targets"), 0);
@@ -38,6 +43,7 @@ fn run_scenario_text(text: &str, flags: &str) -> Value {
         let is_applicable = match promise.as_str() {
             // These scenarios have no fault that a node must report.
             "cause_reported" => false,
+            "monitor_floor" if !has_attested_sync => continue,
             "monitor_floor" | "honest_key_not_faulty" => text.contains("\nmonitors = "),
             _ => true,
         };
@@ -120,7 +126,15 @@ fn phones_of_the_losing_side_follow_a_healed_partition() {
 fn run_partition_with_monitors(heavier_side: &str) {
     let text = read_shipped_scenario("partition-with-monitors.toml");
     assert!(text.contains("[[0, 1, 16, 19]]"));
-    run_scenario_text(&text.replace("0, 1, 16, 19", heavier_side), "--blocks 5000 --load-factor 0.1");
+    let is_heavier = |index: usize| heavier_side.split(", ").any(|node| node == index.to_string());
+    let has_heavier_majority = (16..=18).filter(|index| is_heavier(*index)).count() >= 2;
+    // An entry relays the attestations of only its own side.
+    let has_attesting_entry = (19..=20).any(|index| is_heavier(index) == has_heavier_majority);
+    run_and_count_checks(
+        &text.replace("0, 1, 16, 19", heavier_side),
+        "--blocks 5000 --load-factor 0.1",
+        has_attesting_entry,
+    );
 }
 
 #[test]
