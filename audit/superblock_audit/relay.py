@@ -34,6 +34,8 @@ HELLO_REPLIES = (0x95, 0x9D)
 COOKIE_REQUESTS = (0x12, 0x13, RELAY_REQUEST, 0x16)
 COOKIE_BYTES = 8
 DATA_REPLY = 0x92
+# A chunk's bytes follow its body length and its offset.
+CHUNK_BYTES_OFFSET = HEADER_BYTES + 8
 ADMISSION_REPLIES = (0x95, 0x97)
 # A hello is a claim request in which these bytes follow the nonce.
 HELLO_MARKER, HELLO_MARKER_OFFSET = bytes([0, 2]), HEADER_BYTES + NONCE_BYTES
@@ -75,6 +77,17 @@ def split_bundle(packet: bytes) -> list[bytes]:
         return [packet]
     reader = Reader(packet[HEADER_BYTES:])
     return [reader.read_bytes(reader.read_varint(64)) for _ in range(reader.read_varint(64))]
+
+
+def split_replies(packet: bytes) -> list[bytes]:
+    """Returns the replies of a node's `packet`. A data reply can be followed by another."""
+    if packet.startswith(bytes([DATA_REPLY])):
+        with suppress(InvalidProofError):
+            length = Reader(packet[CHUNK_BYTES_OFFSET:]).read_varint(64)
+            end = CHUNK_BYTES_OFFSET + len(encode_varint(length)) + length
+            if packet.startswith(bytes([DATA_REPLY]), end):
+                return [packet[:end], packet[end:]]
+    return [packet]
 
 
 def split_batch(message: bytes) -> tuple[bytes, list[bytes]]:
@@ -226,7 +239,8 @@ class Relay:
         self._reply_count += 1
         if self._reply_count > self._fault.reply_limit:
             return False
-        self._record_packet("reply", channel, data)
+        for reply in split_replies(data) if channel == DATAGRAM_CHANNEL else [data]:
+            self._record_packet("reply", channel, reply)
         return True
 
     async def _relay_datagrams(self, wallet_socket: socket.socket, node_socket: socket.socket) -> None:

@@ -7,7 +7,7 @@ use superblock_verifier::{Endpoint, RequestId, SendStamp, StatedTip, Timeouts};
 use superblock_wire::{
     datagram::{
         ByteRange, Chunk, Cookie, DatagramReply, DatagramRequest, LARGE_CHUNK_LENGTH, RequestFlags, Tag,
-        extend_bundle, has_overload_mark, read_load_reports,
+        extend_bundle, has_overload_mark, mark_joint_bundle, read_load_reports, split_replies,
     },
     message::shorten_hash,
     relay::RelayRequest,
@@ -106,6 +106,9 @@ impl RequestTable {
                 && let Some(bundle) = extend_bundle(packet, &datagram)
             {
                 *packet = bundle;
+                if self.sent_datagrams.last().map(|sent| sent.id) == self.joint_request {
+                    mark_joint_bundle(packet);
+                }
             } else {
                 self.actions.push_back(Action::SendDatagram { endpoint, datagram });
             }
@@ -187,15 +190,17 @@ impl RequestTable {
     }
 
     /// A datagram that answers no request occupies the link like any other.
-    pub(super) fn receive_datagram(&mut self, protocol: &mut impl Protocol, datagram: &[u8]) {
-        self.record_read(protocol.timeouts_mut(), datagram.len());
-        if DatagramReply::decode(datagram)
-            .and_then(|reply| self.accept_reply(protocol, reply, has_overload_mark(datagram)))
-            .is_none()
-        {
-            protocol.timeouts_mut().clock_mut().mark_read_foreign();
-        } else {
-            self.load_reports.extend(read_load_reports(datagram));
+    pub(super) fn receive_datagram(&mut self, protocol: &mut impl Protocol, packet: &[u8]) {
+        for datagram in split_replies(packet) {
+            self.record_read(protocol.timeouts_mut(), datagram.len());
+            if DatagramReply::decode(datagram)
+                .and_then(|reply| self.accept_reply(protocol, reply, has_overload_mark(datagram)))
+                .is_none()
+            {
+                protocol.timeouts_mut().clock_mut().mark_read_foreign();
+            } else {
+                self.load_reports.extend(read_load_reports(datagram));
+            }
         }
     }
 

@@ -214,6 +214,8 @@ pub(crate) struct RequestTable {
     has_fallback_answer: bool,
     /// Whether the client's link carries large chunks. It is false after a repeated request, until one arrives.
     passes_large_chunks: Option<bool>,
+    /// The request for an update that may be answered together with a relay request in the same packet.
+    pub(crate) joint_request: Option<RequestId>,
     idle_connections: Vec<ConnectionId>,
     /// By peer, the reads of its failed connections that their bytes do not account for.
     wasted_read_counts: LiteMap<usize, u32>,
@@ -258,6 +260,7 @@ impl RequestTable {
             load_reports: Vec::new(),
             has_fallback_answer: false,
             passes_large_chunks: None,
+            joint_request: None,
             idle_connections: Vec::new(),
             wasted_read_counts: LiteMap::new(),
             has_local_failure: false,

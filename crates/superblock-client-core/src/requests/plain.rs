@@ -119,6 +119,11 @@ impl RequestTable {
     }
 
     /// Returns the unverified answer to `id`: the body of its part, or the response to its message.
+    pub(crate) fn get_plain_reply(&self, id: RequestId) -> Option<&[u8]> {
+        self.plain_replies.get(&id).map(|(_, bytes)| &bytes[..])
+    }
+
+    /// Removes and returns that answer.
     pub(crate) fn take_plain_reply(&mut self, id: RequestId) -> Option<(Carrier, Vec<u8>)> {
         self.plain_replies.remove(&id)
     }

@@ -133,10 +133,12 @@ fn a_sync_without_udp_or_with_monitors_waits_for_its_ticket_too() {
 }
 
 #[test]
-fn after_a_short_wait_the_attested_tip_is_fetched_with_the_claims() {
-    let peer = SimulatedPeer::from_queue(&HONEST, |now, _| to_duration(400).saturating_sub(now));
+fn after_any_wait_the_attested_tip_is_fetched_with_the_claims() {
+    let peers = [400, 30_000].map(|milliseconds| {
+        SimulatedPeer::from_queue(&HONEST, move |now, _| to_duration(milliseconds).saturating_sub(now))
+    });
     let add_monitors = |setup: &mut SyncSetup| *setup = setup.clone().with_monitors(&HONEST);
-    for record in run_syncs(vec![peer; LIST_LENGTH], 10, add_monitors) {
+    for record in peers.into_iter().flat_map(|peer| run_syncs(vec![peer; LIST_LENGTH], 10, add_monitors)) {
         assert_adopts_honest_tip(&record);
         let datagrams = list_datagrams(&record);
         let [.., (update_time, DatagramRequest::Data { .. }), (relay_time, DatagramRequest::Relay { .. })] =

@@ -12,7 +12,7 @@ use superblock_checker::recording::{AnswerRecord, ContactLog, RecordId, get_unix
 use superblock_client::{DatagramSocket, Environment, io::UdpSockets};
 use superblock_wire::{
     Claim, PeerAddress, PublicKey, RelayedAttestations, Request,
-    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, split_bundle},
+    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, split_bundle, split_replies},
     decode,
     message::{ShortHash, shorten_hash},
     relay::{RelayRequest, RelayedClaims, shorten_key},
@@ -288,7 +288,7 @@ impl DatagramSocket for ObservedSocket {
 
     fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
         let (source, datagram) = ready!(self.inner.poll_datagram(context));
-        self.observe_reply(source, &datagram);
+        split_replies(&datagram).for_each(|reply| _ = self.observe_reply(source, reply));
         Poll::Ready((source, datagram))
     }
 }

@@ -19,7 +19,8 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
 use superblock_wire::{
     Ticket,
-    datagram::{MAXIMUM_DATAGRAM_SIZE, RequestFlags, get_segment_size},
+    datagram::{BlockChecksum, ByteRange, MAXIMUM_DATAGRAM_SIZE, RequestFlags, Tag, get_segment_size},
+    message::ShortHash,
 };
 use tokio::{io::Interest, net::UdpSocket};
 
@@ -118,6 +119,17 @@ pub(super) struct ReplyPath {
     pub ticket: Option<Ticket>,
     /// Whether a relay's reply answers a hello, which has no cookie.
     pub is_unverified: bool,
+    /// The update that leaves with a relay's reply.
+    pub joint_update: Option<JointUpdate>,
+}
+
+/// The data request of a [joint bundle](superblock_wire::datagram::is_joint_bundle).
+#[derive(Clone, Copy)]
+pub(super) struct JointUpdate {
+    pub tag: Tag,
+    pub tip: ShortHash,
+    pub range: ByteRange,
+    pub checksum: Option<BlockChecksum>,
 }
 
 impl ReplyPath {
@@ -134,6 +146,7 @@ impl ReplyPath {
             is_monitor: false,
             ticket: None,
             is_unverified: false,
+            joint_update: None,
         }
     }
 }

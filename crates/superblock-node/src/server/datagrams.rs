@@ -9,20 +9,20 @@ use std::{
 
 use superblock_admission::{Decision, Traffic};
 use superblock_responder::{
-    DatagramResponder, build_single_reply, build_status, is_query_request, split_body,
+    DatagramResponder, TipSource, build_single_reply, build_status, is_query_request, split_body,
 };
 use superblock_wire::{
     EntryStatus, Request, Ticket,
     datagram::{
-        DatagramReply, DatagramRequest, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest, Subject,
-        set_overload_mark, split_bundle,
+        DatagramReply, DatagramRequest, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest, Subject, is_joint_bundle,
+        pack_reply, set_overload_mark, split_bundle,
     },
 };
 
 use super::{
     Server,
     connection_table::get_source,
-    datagram_socket::{DatagramSocket, ReplyPath, count_datagrams},
+    datagram_socket::{DatagramSocket, JointUpdate, ReplyPath, count_datagrams},
     metrics::{DatagramOutcome, Event},
     relay::InboundLinks,
     repeat_counter::RepeatCounter,
@@ -48,6 +48,23 @@ pub(super) struct DatagramService {
     repeat_counter: RepeatCounter,
 }
 
+/// Moves the data request of a joint bundle into the path of its relay request, if the gate has admitted both.
+fn join_requests(requests: &mut [(Class, IpAddr, Datagram)]) -> bool {
+    let [
+        (
+            Class::Admitted,
+            _,
+            (DatagramRequest::Data { tag, tip, range, checksum, .. }, ReplyPath { ticket: None, .. }),
+        ),
+        (Class::Admitted, _, (_, ref mut path @ ReplyPath { ticket: None, .. })),
+    ] = *requests
+    else {
+        return false;
+    };
+    path.joint_update = Some(JointUpdate { tag, tip, range, checksum });
+    true
+}
+
 impl DatagramService {
     pub(super) fn new(server: Arc<Server>, socket: DatagramSocket) -> Self {
         let responder = DatagramResponder::new(
@@ -67,12 +84,17 @@ impl DatagramService {
         while has_unread && datagram_count < DATAGRAMS_PER_TURN {
             let (mut requests, first_count) = (Vec::new(), datagram_count);
             has_unread = self.socket.receive_batch(|datagram, path| {
-                match self.links.open_link(&self.socket, datagram, path) {
-                    Some(()) => {}
-                    None => split_bundle(datagram).for_each(|request| {
-                        datagram_count += 1;
-                        requests.extend(self.classify_datagram(now, request, path));
-                    }),
+                if self.links.open_link(&self.socket, datagram, path).is_some() {
+                    return;
+                }
+                let first_index = requests.len();
+                for request in split_bundle(datagram) {
+                    datagram_count += 1;
+                    requests.extend(self.classify_datagram(now, request, path));
+                }
+                if is_joint_bundle(datagram) && join_requests(&mut requests[first_index..]) {
+                    requests.remove(first_index);
+                    datagram_count -= 1;
                 }
             });
             // A request that is served counts with its replies.
@@ -167,11 +189,35 @@ impl DatagramService {
             self.server.admission.record_traffic(Traffic::Ungated, 1);
             return self.socket.queue_unverified_datagrams(&datagram, path);
         }
-        let datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
+        let mut datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
             .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
         self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
-        self.server.admission.record_traffic(Traffic::Relay, 1 + count_datagrams(&datagrams));
-        self.socket.queue_datagrams(&datagrams, path)
+        let (mut update_cost, mut packet_count) = (Duration::ZERO, count_datagrams(&datagrams));
+        if let Some(update) = path.joint_update {
+            let mut replies = self.build_update_replies(update);
+            self.server.metrics.record_events(Event::DatagramBytes, replies.len());
+            self.server.admission.record_traffic(Traffic::Data, count_datagrams(&replies));
+            if packet_count == 1 && pack_reply(&mut replies, &datagrams) {
+                (datagrams, packet_count) = (replies, 0);
+            } else {
+                update_cost = self.socket.queue_datagrams(&replies, path);
+            }
+        }
+        self.server.admission.record_traffic(Traffic::Relay, 1 + packet_count);
+        update_cost + self.socket.queue_datagrams(&datagrams, path)
+    }
+
+    fn build_update_replies(&self, JointUpdate { tag, tip, range, checksum }: JointUpdate) -> Vec<u8> {
+        let (source, metrics) = (NodeSource::load(&self.server), &self.server.metrics);
+        let result = source.load_update(tip, range.rounded_height, checksum);
+        result.unwrap_or_else(|error| self.server.node.report_read_error(&error));
+        let Some(update) = source.find_update(&tip, range.rounded_height, checksum) else {
+            metrics.record_datagrams(DatagramOutcome::Unavailable, 1);
+            return DatagramReply::Unavailable { tag }.encode();
+        };
+        metrics.record_datagrams(DatagramOutcome::Data, 1);
+        split_body(tag, &update, range.offset, range.length)
+            .fold(Vec::new(), |bytes, reply| reply.append_to(bytes))
     }
 
     fn send_wait(&self, request: &DatagramRequest, ticket: Ticket, path: ReplyPath) -> Duration {

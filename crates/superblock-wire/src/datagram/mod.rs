@@ -11,7 +11,10 @@ mod load_report;
 mod peer_request;
 mod signed_claim;
 
-pub use bundle::{MAXIMUM_BUNDLE_LENGTH, extend_bundle, split_bundle};
+pub use bundle::{
+    MAXIMUM_BUNDLE_LENGTH, extend_bundle, is_joint_bundle, mark_joint_bundle, pack_reply, split_bundle,
+    split_replies,
+};
 pub use cookie::{
     COOKIE_LIFETIME, Cookie, CookieFields, CookieKey, CookieKind, MAXIMUM_WAIT, TICKET_LIFETIME,
 };

@@ -356,3 +356,42 @@ fn a_checksum_is_padding_and_leaves_the_last_byte_to_the_flags() {
         }
     }
 }
+
+#[test]
+fn only_a_data_request_and_a_relay_request_form_a_joint_bundle_which_gets_the_same_replies() {
+    let (responder, tip) = (create_responder(0), get_tip());
+    let cookie = request_cookie(&responder, Duration::ZERO);
+    let data = DatagramRequest::Data { tag: TAG, tip, range: WHOLE_PROOF, cookie, checksum: None }.encode();
+    let request = RelayRequest { nonce: [1; 16], peers: vec![[2; 8]] };
+    let relay = DatagramRequest::Relay { tag: TAG, cookie, request }.encode();
+    let respond =
+        |packet: &[u8]| responder.respond_to_datagram(&*PROVER, Duration::ZERO, create_address(1), packet);
+    for (first, second, expected) in [(&data, &relay, true), (&relay, &data, false), (&data, &data, false)] {
+        let bundle = extend_bundle(first, second).unwrap();
+        let mut packet = bundle.clone();
+        mark_joint_bundle(&mut packet);
+        assert_eq!((is_joint_bundle(&bundle), is_joint_bundle(&packet)), (false, expected));
+        assert_eq!(respond(&packet), respond(&bundle));
+        assert!(!is_joint_bundle(&extend_bundle(&packet, &data).unwrap()));
+    }
+}
+
+#[test]
+fn a_reply_is_packed_exactly_if_the_last_packet_has_room_and_is_split_off_again() {
+    let encode_body = |body: &[u8], length| {
+        Vec::from_iter(superblock_responder::split_body(TAG, body, 0, length).map(|reply| reply.encode()))
+    };
+    let claims = encode_body(&[0x92; 700], MAXIMUM_BODY_LENGTH).remove(0);
+    for (body_length, length) in
+        (1..3000).flat_map(|count| [(count, MAXIMUM_BODY_LENGTH), (count, LARGE_CHUNKS_LENGTH)])
+    {
+        let mut expected = encode_body(&vec![0x92; body_length], length);
+        let (mut replies, size) = (expected.concat(), expected[0].len().max(MAXIMUM_DATAGRAM_SIZE));
+        let (packet_count, fits) = (expected.len(), expected.last().unwrap().len() + claims.len() <= size);
+        assert_eq!(pack_reply(&mut replies, &claims), fits, "body_length is {body_length}");
+        expected.extend(fits.then(|| claims.clone()));
+        let packets = replies.chunks(get_segment_size(&replies));
+        assert_eq!(packets.len(), packet_count);
+        assert_eq!(Vec::from_iter(packets.flat_map(split_replies)), expected);
+    }
+}

@@ -20,18 +20,18 @@ use crate::{
 pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
     let evidence = state.verifier.evidence();
     let stored_tip = evidence.stored().map(|stored| shorten_hash(&stored.proof.tip().hash));
-    // After a long queue the relay is slow, so a new block would often waste the update.
-    let is_early = state.clock().elapsed() < BUSY_DELAY;
     let hint = state.list_entries().find_map(|endpoint| {
         let machine = state.table.get_machine(endpoint);
         let greeting = machine.greeting.filter(|own| machine.has_datagram_answer && !own.is_catching_up)?;
-        let attested = evidence.find_attested_tip().filter(|_| machine.queued_at.is_none() && is_early);
+        let attested = evidence.find_attested_tip().filter(|_| machine.queued_at.is_none());
         Some((endpoint, attested.into_iter().chain(greeting.tip).max_by_key(|(_, work)| *work)?.0))
     });
     let Some((endpoint, tip)) = hint.filter(|(_, tip)| Some(*tip) != stored_tip) else { return };
     let part = Some((tip, build_update_part(evidence, evidence.get_stored_height().unwrap_or(0), u16::MAX)));
     let request = PlainRequest::Data { message: None, part };
     let id = state.table.insert_plain(state.verifier.timeouts_mut(), endpoint, request, true);
+    // After a long queue the relay is slow, so a new block would often waste an update that preceded the claims.
+    state.table.joint_request = (state.clock().elapsed() >= BUSY_DELAY).then_some(id);
     state.prefetch = Some(Prefetch { id, endpoint, tip });
     scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
 }
@@ -55,10 +55,13 @@ impl SyncState {
 /// Returns the prefetch with its tip and extent, if `plan` asks for that proof and the update adds no duplicates.
 fn find_needed_prefetch(state: &SyncState, plan: &Plan) -> Option<(Prefetch, TipIndex, ProofExtent)> {
     let prefetch = state.prefetch?;
+    // A joint answer can be for a newer tip, so a complete one is tried once for any.
+    let fits_any_tip =
+        state.table.joint_request == Some(prefetch.id) && state.table.get_plain_reply(prefetch.id).is_some();
     plan.queries.iter().find_map(|(index, query)| {
         let (tip, extent) = (state.evidence().get_tip(*index), query.extent?);
         let is_needed = extent >= ProofExtent::Prefetch
-            && shorten_hash(&tip.block().hash) == prefetch.tip
+            && (fits_any_tip || shorten_hash(&tip.block().hash) == prefetch.tip)
             && tip.walk().headers().is_empty()
             && state
                 .evidence()
@@ -71,12 +74,17 @@ fn find_needed_prefetch(state: &SyncState, plan: &Plan) -> Option<(Prefetch, Tip
 
 /// Passes the update to the verifier, if it has arrived and `plan` needs it. Returns whether that has added headers.
 pub(super) fn add_prefetched_update(state: &mut SyncState, plan: &Plan) -> bool {
-    let Some((Prefetch { id, endpoint, .. }, tip, extent)) = find_needed_prefetch(state, plan) else {
+    let Some((prefetch @ Prefetch { id, endpoint, .. }, tip, extent)) = find_needed_prefetch(state, plan)
+    else {
         return false;
     };
-    let Some((_, body)) = state.table.take_plain_reply(id) else { return false };
+    let Some(body) = state.table.get_plain_reply(id) else { return false };
     let header_limit = get_header_limit(state.evidence(), tip, extent);
-    let is_valid = state.verifier.add_prefetched_update(endpoint, tip, &body, header_limit);
+    let is_valid = state.verifier.add_prefetched_update(endpoint, tip, body, header_limit);
+    state.table.joint_request = None;
+    if is_valid || shorten_hash(&state.evidence().get_tip(tip).block().hash) == prefetch.tip {
+        state.table.take_plain_reply(id);
+    }
     if is_valid {
         state.first_download.get_or_insert(id);
         state.record_answered_round(endpoint, tip, Some(extent));

@@ -1,6 +1,6 @@
 //! One batch, from its Merkle root to its last answer.
 
-use std::{net::IpAddr, sync::Arc};
+use std::{cmp::Reverse, net::IpAddr, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_responder::TipSource;
@@ -8,11 +8,16 @@ use superblock_wire::{
     Claim, ClaimDetails, RelayedAttestations, Response,
     datagram::{CHUNK_LENGTH, SignedClaim, Subject},
     encode,
+    message::{ShortHash, shorten_hash},
     relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayedClaims, shorten_key},
 };
+use tokio::time::{Instant, sleep};
 
 use super::{QueuedRequest, Statement};
 use crate::server::{Server, source::NodeSource};
+
+/// The time between two groups of answers that are spread.
+const SPREAD_STEP: Duration = Duration::from_millis(10);
 
 /// For each position in a request, the index of its signer in the batch.
 type SignerIndexes = [Option<u16>; MAXIMUM_RELAYED_PEERS];
@@ -47,6 +52,15 @@ impl Answer {
     fn has_adjacent_claim(&self, height: u64) -> bool {
         self.list_claims()
             .any(|(_, signed)| signed.get_unverified_claim().0.tip.header.height.abs_diff(height) == 1)
+    }
+
+    /// Returns the heaviest claimed tip that `server` has a proof of.
+    pub(super) fn find_served_tip(&self, server: &Server) -> Option<ShortHash> {
+        let mut tips =
+            Vec::from_iter(self.list_claims().map(|(_, signed)| signed.get_unverified_claim().0.tip));
+        tips.sort_by_key(|tip| Reverse(tip.header.work));
+        let mut hashes = tips.iter().map(|tip| shorten_hash(&tip.compute_hash()));
+        hashes.find(|hash| server.tips.find_prover(hash).is_some())
     }
 
     fn build_claims(&self) -> RelayedClaims {
@@ -104,12 +118,14 @@ impl OpenRequest {
     }
 }
 
-/// Asks each named peer and monitor once, and answers each request as soon as none that it names is awaited.
-pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, QueuedRequest)>) {
+/// Asks each named peer and monitor once, and answers each request as soon as none that it names is awaited. The answers with
+/// claims are spread over `spread`, from the first on and in the order of their requests.
+pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, QueuedRequest)>, spread: Duration) {
     let (relay, metrics) = (&server.relay, server.metrics.relay());
     let nonces = Vec::from_iter(requests.iter().map(|(_, queued)| queued.request.nonce));
     let (tree, directory) = (Arc::new(RelayBatch::new(&nonces)), relay.directory.load_full());
     let (root, peers) = (tree.root(), directory.get_peers());
+    let request_count = requests.len() as u32;
     metrics.batch_count.inc();
 
     // The signers are the directory's peers, and then the local node with its claim and with its attestation.
@@ -160,10 +176,20 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
     });
     let liveness =
         Arc::new(Liveness { is_pending: is_pending.collect(), local_claim: (local_claim, details) });
+    let (mut first_answer_time, repeat_limit) = (None, (server.get_relay_timeout() * 3 / 4).max(2 * spread));
     loop {
-        for request in
-            requests.extract_if(.., |request| !request.list_signers().any(|signer| is_awaited[signer]))
-        {
+        let (now, mut has_early_answer) = (Instant::now(), false);
+        let is_due = |request: &mut OpenRequest| {
+            if request.list_signers().any(|signer| is_awaited[signer]) {
+                return false;
+            }
+            let delay = spread * request.leaf_index as u32 / request_count;
+            let is_early = request.queued.subject == Subject::Claim
+                && now < *first_answer_time.get_or_insert(now) + delay;
+            has_early_answer |= is_early;
+            !is_early
+        };
+        for request in requests.extract_if(.., is_due) {
             let OpenRequest { source, queued, leaf_index, signers } = request;
             let answer = Answer {
                 tree: tree.clone(),
@@ -176,7 +202,7 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
             // While a block propagates, another batch costs less than the round trips in which the client would find a
             // source for the new tip and ask the other peers again.
             if queued.subject == Subject::Claim
-                && queued.queued_at.elapsed() < server.get_relay_timeout() * 3 / 4
+                && queued.queued_at.elapsed() < repeat_limit
                 && answer.has_adjacent_claim(local_claim.tip.header.height)
             {
                 relay.queue.lock().repeat_request(source, queued);
@@ -185,12 +211,17 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
             }
             metrics.record_answer(queued.subject, queued.request.peers.len(), answer.list_claims().count());
             relay.queue.lock().record_answer(source);
-            queued.recipient.deliver_answer(&server.scheduler, source, answer);
+            queued.recipient.deliver_answer(&server, source, answer);
         }
         // A silent peer keeps the batch until its timeout, but must not keep the memory of answered requests.
         requests.shrink_to(2 * requests.len());
-        let Some((signer, claim)) = fetches.next().await else { return };
-        Arc::make_mut(&mut claims)[signer] = claim.map(Arc::new);
-        is_awaited[signer] = false;
+        tokio::select! {
+            Some((signer, claim)) = fetches.next() => {
+                Arc::make_mut(&mut claims)[signer] = claim.map(Arc::new);
+                is_awaited[signer] = false;
+            }
+            () = sleep(SPREAD_STEP), if has_early_answer => {}
+            else => return,
+        }
     }
 }

@@ -14,6 +14,7 @@ mod peer;
 mod probes;
 mod queue;
 mod rate_limit;
+mod schedule;
 mod socket_pool;
 mod statement;
 mod status;
@@ -36,6 +37,7 @@ use tokio::{
 use self::{
     batch::{Answer, run_batch},
     queue::RequestQueue,
+    schedule::{BatchSchedule, ClaimHandling},
     socket_pool::SocketPool,
 };
 pub(super) use self::{
@@ -48,15 +50,8 @@ pub(crate) use self::{
     statement::Statement,
     status::{ListStatus, ListedKey},
 };
-use super::{
-    Server,
-    datagram_socket::ReplyPath,
-    scheduler::{DeferredReply, Scheduler},
-};
+use super::{Server, datagram_socket::ReplyPath, scheduler::DeferredReply};
 use crate::{descriptors::get_relay_socket_limit, token_bucket::TokenBucket};
-
-/// A strained node lengthens the batch interval until a batch has this many requests.
-const EFFICIENT_BATCH_LENGTH: f64 = 200.0;
 
 /// The relay timeout grows by this part of the batch interval's factor, to 1 s.
 const STRAINED_TIMEOUT_SHARE: f64 = 0.625;
@@ -158,11 +153,14 @@ impl Server {
 
 impl Recipient {
     /// Either way, the reply is built and sent in a job of `source`.
-    fn deliver_answer(self, scheduler: &Scheduler, source: IpAddr, answer: Answer) {
+    fn deliver_answer(self, server: &Server, source: IpAddr, answer: Answer) {
         match self {
-            Self::Datagram(tag, path) => {
+            Self::Datagram(tag, mut path) => {
+                if let Some(update) = &mut path.joint_update {
+                    update.tip = answer.find_served_tip(server).unwrap_or(update.tip);
+                }
                 let build_body = Box::new(move || answer.encode_body(path.is_unverified));
-                scheduler.queue_reply(source, DeferredReply { tag, path, build_body });
+                server.scheduler.queue_reply(source, DeferredReply { tag, path, build_body });
             }
             Self::Connection(sender) => drop(sender.send(answer)),
         }
@@ -171,25 +169,26 @@ impl Recipient {
 
 /// Starts a batch when it is full, or when the last one is a batch interval old.
 pub(super) async fn start_batches(server: Arc<Server>) {
-    let (relay, mut batches, mut next_time) = (&server.relay, JoinSet::new(), Instant::now());
-    let mut factor_of_last_batch = 1.0;
+    let (relay, mut batches) = (&server.relay, JoinSet::new());
+    let mut schedule = BatchSchedule::new(server.limits.relay_batch_interval, Instant::now());
     loop {
-        let length = relay.queue.lock().count_waiting();
-        if length >= MAXIMUM_RELAY_BATCH_LENGTH || (length > 0 && Instant::now() >= next_time) {
-            // A batch costs each named peer a signature and two packets, which only many requests repay.
-            let factor = server
-                .admission
-                .get_status()
-                .batch_factor
-                .min(EFFICIENT_BATCH_LENGTH / length as f64 * factor_of_last_batch);
-            factor_of_last_batch = factor.max(1.0);
-            next_time = Instant::now() + server.limits.relay_batch_interval.mul_f64(factor_of_last_batch);
-            batches.spawn(run_batch(server.clone(), relay.queue.lock().take_batch()));
+        let (length, now) = (relay.queue.lock().count_waiting(), Instant::now());
+        if length >= MAXIMUM_RELAY_BATCH_LENGTH || (length > 0 && now >= schedule.next_time) {
+            let status = server.admission.get_status();
+            let spread = match schedule.start_batch(now, length, status.batch_factor, status.hello_wait) {
+                ClaimHandling::Include(spread) => Some(spread),
+                ClaimHandling::Postpone => None,
+            };
+            let is_included = |queued: &QueuedRequest| spread.is_some() || queued.subject != Subject::Claim;
+            let requests = relay.queue.lock().take_batch(is_included);
+            if !requests.is_empty() {
+                batches.spawn(run_batch(server.clone(), requests, spread.unwrap_or_default()));
+            }
             continue;
         }
         tokio::select! {
             () = relay.queue_changes.notified() => {}
-            () = sleep_until(next_time), if length > 0 => {}
+            () = sleep_until(schedule.next_time), if length > 0 => {}
             Some(result) = batches.join_next() => if let Err(error) = result && error.is_panic() {
                 std::panic::resume_unwind(error.into_panic())
             }

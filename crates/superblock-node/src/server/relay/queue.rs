@@ -50,10 +50,11 @@ impl<T> RequestQueue<T> {
     }
 
     /// Each returned request counts towards the limits until [`Self::record_answer`].
-    pub(super) fn take_batch(&mut self) -> Vec<(IpAddr, T)> {
-        let rest = self.waiting.split_off(self.waiting.len().min(MAXIMUM_RELAY_BATCH_LENGTH));
-        let mut batch = std::mem::replace(&mut self.waiting, rest);
+    pub(super) fn take_batch(&mut self, is_included: impl Fn(&T) -> bool) -> Vec<(IpAddr, T)> {
+        let included = self.waiting.extract_if(.., |(_, request)| is_included(request));
+        let mut batch = Vec::from_iter(included.take(MAXIMUM_RELAY_BATCH_LENGTH));
         batch.shrink_to_fit();
+        self.waiting.shrink_to(2 * self.waiting.len());
         batch
     }
 
@@ -81,7 +82,7 @@ mod tests {
         assert_eq!(count_accepted(&mut queue, vec![0; REQUEST_LIMIT]), REQUEST_LIMIT / 2);
         assert_eq!(count_accepted(&mut queue, [1; 100]), SOURCE_LIMIT);
         assert_eq!(count_accepted(&mut queue, 2..100_000), REQUEST_LIMIT / 2 - SOURCE_LIMIT);
-        let batches = Vec::from_iter((0..64).map(|_| queue.take_batch()));
+        let batches = Vec::from_iter((0..64).map(|_| queue.take_batch(|()| true)));
         assert!(batches.iter().all(|batch| batch.len() == MAXIMUM_RELAY_BATCH_LENGTH));
         assert_eq!(count_accepted(&mut queue, [u32::MAX]), 0);
         batches.concat().into_iter().for_each(|(source, ())| queue.record_answer(source));

@@ -3,9 +3,13 @@
 use std::collections::BTreeSet;
 
 use futures_util::future::join_all;
+use superblock_proof::Update;
 use superblock_wire::{
     KeyPair, PeerList, Request, Response,
-    datagram::{CHUNK_LENGTH, DatagramReply},
+    datagram::{
+        ByteRange, CHUNK_LENGTH, DatagramReply, LARGE_CHUNKS_LENGTH, Tag, extend_bundle, mark_joint_bundle,
+        split_replies,
+    },
     encode,
     relay::{MAXIMUM_RELAY_BATCH_LENGTH, MAXIMUM_RELAYED_PEERS},
 };
@@ -80,7 +84,7 @@ async fn an_idle_relay_and_a_full_batch_start_at_once_with_one_request_per_peer(
             (Client::connect(&relay).await, [(); 32].map(|()| create_request(&peers[..8])));
         let (_, cookie, _) = client.request_claim(None).await;
         for (index, request) in (0..).zip(requests.clone()) {
-            let tag = superblock_wire::datagram::Tag { request: index, ..TAG };
+            let tag = Tag { request: index, ..TAG };
             client.socket.send(&DatagramRequest::Relay { tag, cookie, request }.encode()).await.unwrap();
         }
         clients.push((client, requests));
@@ -128,4 +132,37 @@ async fn a_connection_gets_earlier_responses_before_the_relayed_claims() {
     let oversized = Request::Relay(create_request(&[&relay.address; MAXIMUM_RELAYED_PEERS + 1]));
     assert!(exchange_messages(&mut connection, &oversized, 1).await.is_err());
     relay.wait_for_refusals("invalid", 1).await;
+}
+
+#[tokio::test]
+async fn a_joint_bundle_gets_the_update_of_the_claimed_tip_and_then_the_claims_in_its_last_packet() {
+    let relay = Fixture::start(create_relay_limits());
+    let (client, request) = (Client::connect(&relay).await, create_request(&[&relay.address]));
+    let (claim, cookie, _) = client.request_claim(None).await;
+    let (snapshot, relay_tag) = (relay.node.load_snapshot(), Tag { request: 1, ..TAG });
+    let mut packed_count = 0;
+    for rounded_height in (0..claim.tip.header.height).step_by(256) {
+        let range = ByteRange { rounded_height, offset: 0, length: LARGE_CHUNKS_LENGTH };
+        let mut packet = extend_bundle(
+            &DatagramRequest::Data { tag: TAG, tip: [0; 20], range, cookie, checksum: None }.encode(),
+            &DatagramRequest::Relay { tag: relay_tag, cookie, request: request.clone() }.encode(),
+        )
+        .unwrap();
+        mark_joint_bundle(&mut packet);
+        client.socket.send(&packet).await.unwrap();
+        let (mut update, mut claims) = (Vec::new(), None);
+        while claims.is_none() {
+            for (index, reply) in split_replies(&client.receive_datagram().await).enumerate() {
+                match DatagramReply::decode(reply) {
+                    Some(DatagramReply::Data { tag: TAG, chunk }) => update.extend(chunk.bytes),
+                    Some(DatagramReply::Data { chunk, .. }) => claims = decode(&chunk.bytes).ok(),
+                    reply => panic!("{reply:?}"),
+                }
+                packed_count += index;
+            }
+        }
+        assert_eq!(update, encode(&Update::build(snapshot.prover(), rounded_height).unwrap()));
+        assert_eq!(verify_reply(&relay, &[&relay.address], &request, &claims.unwrap()), [Some(claim)]);
+    }
+    assert!(packed_count > 0);
 }
