@@ -102,7 +102,7 @@ pub struct SyncRecord {
     /// The replies of listed nodes that `contacts` has no claim for, whether or not they were drawn.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub answers: Vec<AnswerRecord>,
-    /// The number of peers that the client was given; 0 in a history of version 0.5 or earlier.
+    /// The number of peers that the client was given; 0 if it fetches lists, and in a history of version 0.5 or earlier.
     #[serde(default)]
     pub candidate_count: usize,
 }

@@ -516,3 +516,22 @@ fn a_node_saves_its_configured_list_and_its_new_key_before_it_listens() {
     assert_eq!(workspace.read_file("data/peer-list.toml"), workspace.read_file("peers.toml"));
     workspace.run_command("key show data/node.key", 0);
 }
+
+#[test]
+fn phones_of_a_load_fetch_a_newer_list_only_with_old_list_share() {
+    let network = ListNetwork::start(2, "");
+    let (workspace, (old_process, old_node)) = (&network.workspace, &network.nodes[0]);
+    network.write_app_file(&[network.get_address(0)]);
+    network.publish_list("--key-file publisher.key", &[network.get_address(1)]);
+    workspace.write_file("node.toml", "peer_list = \"peers.toml\"\ndrain = true");
+    old_process.send_signal(Signal::HUP);
+    wait_until("the delisted node is unready", || (fetch_status(old_node)["ready"] == false).then_some(()));
+    for (share, timeout, expected_result) in [(0, "1s", "undecided"), (1, "45s", "verified")] {
+        let flags = format!("--old-list-share {share} --timeout {timeout} --history {share}.jsonl");
+        workspace
+            .run_command(&format!("load --network app.toml --rate 20 --duration 1s --seed 1 {flags}"), 0);
+        let history = String::from_utf8(workspace.read_file(&format!("{share}.jsonl"))).unwrap();
+        let syncs = Vec::from_iter(history.lines().filter(|line| line.starts_with(r#"{"type":"sync""#)));
+        assert!(!syncs.is_empty() && syncs.iter().all(|sync| sync.contains(expected_result)), "{history}");
+    }
+}

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Tickets,
     state::{ListPublisher, ListRules, SendLedger},
-    sync::{CLOCK_POLL_INTERVAL, SyncOptions},
+    sync::{CLOCK_POLL_INTERVAL, StoredChain, SyncOptions},
 };
 
 /// Receives the progress of every call. It runs inside the sync, so it must return quickly.
@@ -95,6 +95,15 @@ impl<P: Platform> Wallet<P> {
         self.has_changed_network.store(true, Ordering::Relaxed);
         self.tickets.remove_all();
         self.network_change.notify_all();
+    }
+
+    /// Replaces the chain in memory, as if this client had adopted and reported `chain`, and returns the previous one.
+    /// Load generators use it instead of a state file.
+    #[doc(hidden)]
+    pub async fn replace_chain(&self, chain: Option<StoredChain>) -> Option<StoredChain> {
+        let mut state_cache = self.get_state_cache().lock().await;
+        state_cache.reported_proof = chain.as_ref().map(|chain| chain.proof.clone());
+        std::mem::replace(&mut state_cache.state.chain, chain)
     }
 
     pub(super) fn get_time(&self) -> Duration {

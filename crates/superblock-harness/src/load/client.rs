@@ -4,14 +4,15 @@ use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
+use superblock_chain::BlockReference;
 use superblock_checker::recording::{
     PeerRecord, Record, RecordId, Recorder, SyncRecord, SyncResult, get_unix_micros,
 };
-use superblock_client::{DatagramSocket, Environment, PeerOutcome, io::Session};
+use superblock_client::{DatagramSocket, Environment, PeerOutcome};
 use superblock_client_core::{
     Tickets, TrafficBudget,
-    sync::{PeerReport, StoredChain, StoredTipRelation, SyncOptions, Transport, WebSocketUse},
-    wallet::{Flag, Session as _},
+    sync::{StoredChain, StoredTipRelation, SyncOptions, Transport, WebSocketUse},
+    wallet::{Flag, Platform as _, Session as _, VerifiedTip, Wallet, WalletOptions},
 };
 use superblock_testkit::link::{Link, LinkProfile};
 use superblock_wire::{NetworkFile, PeerAddress, Roles};
@@ -20,13 +21,13 @@ use super::{
     ClientGroup,
     connector::Connector,
     contacts::{SyncTraffic, observe_environment},
-    messages::ObservedMachine,
     observer::Observer,
     outages::{FilteredSocket, UnreachableKeys, filter_dialer},
     payments::Confirmations,
     peers::AddressBook,
     stored_chains::StoredChains,
     threads::get_thread_socket,
+    wallet::ObservedPlatform,
 };
 
 /// The reason of a sync that was not started, because the process has too many clients.
@@ -57,9 +58,11 @@ pub(super) struct GroupContext {
 
 /// What one client keeps between its attempts.
 struct Phone {
-    environment: Environment,
+    platform: ObservedPlatform,
     options: SyncOptions,
     tickets: Tickets,
+    /// Set if it fetches newer lists.
+    wallet: Option<Box<Wallet<ObservedPlatform>>>,
 }
 
 impl GroupContext {
@@ -80,11 +83,7 @@ impl GroupContext {
         let is_fresh = random.random_bool(self.settings.fresh_share);
         let mut stored = if is_fresh { None } else { self.stored_chains.draw_chain(&mut random) };
         let (link, options) = self.draw_client_settings(stored.is_some(), &mut random);
-        let phone = Phone {
-            environment: self.create_environment(link, random.random()),
-            options,
-            tickets: Tickets::default(),
-        };
+        let phone = self.create_phone(link, options, &mut random);
         for attempt in 0..=self.settings.retry_count {
             let is_last = attempt == self.settings.retry_count;
             let stored = if is_last { stored.take() } else { stored.clone() };
@@ -99,6 +98,26 @@ impl GroupContext {
             let Some(delay) = delay else { return };
             tokio::time::sleep(delay).await;
         }
+    }
+
+    fn create_phone(&self, link: LinkProfile, options: SyncOptions, random: &mut Pcg64Mcg) -> Phone {
+        let traffic = Arc::new(SyncTraffic::new(self.load.address_book.clone(), self.load.observer.clone()));
+        let environment = observe_environment(self.create_environment(link, random.random()), &traffic);
+        let (platform, share) = (ObservedPlatform { environment, traffic }, self.settings.old_list_share);
+        let wallet = (share > 0.0 && random.random_bool(share)).then(|| {
+            let options = WalletOptions { sync: options.clone(), ..WalletOptions::default() };
+            let wallet = Wallet::new(platform.clone(), self.draw_network(random), None, options);
+            Box::new(wallet.expect("the wallet has peers and no state file"))
+        });
+        Phone { platform, options, tickets: Tickets::default(), wallet }
+    }
+
+    /// Returns the network file of one whole wallet.
+    pub(super) fn draw_network(&self, random: &mut Pcg64Mcg) -> NetworkFile {
+        let address_book = &self.load.address_book;
+        let indexes = address_book.draw_candidates(&self.settings, random);
+        let peers = indexes.iter().flat_map(|index| address_book.get_replicas(*index)).cloned().collect();
+        NetworkFile { peers, roles: self.get_roles(), ..self.load.network.clone() }
     }
 
     /// Returns the link of one client, and the options that a wallet has on it.
@@ -129,7 +148,7 @@ impl GroupContext {
     }
 
     /// Returns the monitors and entries that the group's clients know.
-    pub(super) fn get_roles(&self) -> Roles {
+    fn get_roles(&self) -> Roles {
         if self.settings.has_roles { self.load.address_book.roles.clone() } else { Roles::default() }
     }
 
@@ -175,7 +194,7 @@ impl GroupContext {
         phone: &Phone,
         random: &mut Pcg64Mcg,
     ) -> (SyncRecord, Option<Duration>) {
-        let LoadContext { network, address_book, observer, .. } = &*self.load;
+        let (LoadContext { network, observer, .. }, traffic) = (&*self.load, &phone.platform.traffic);
         let mut record = self.create_skipped_record(scheduled_us);
         record.stored_tip = stored.as_ref().map(|stored| {
             let mut tip = stored.proof.tip().to_reference();
@@ -185,6 +204,29 @@ impl GroupContext {
         let stored_reference = stored.as_ref().map_or(0, |stored| stored.reference_difficulty);
         record.reference_difficulty =
             network.reference_difficulty.map(|work| work.max(stored_reference) as f64);
+        let stored_proof = stored.as_ref().map(|stored| stored.proof.clone());
+        let retry_after = match &phone.wallet {
+            Some(wallet) => Box::pin(self.run_wallet_sync(wallet, stored, traffic, &mut record)).await,
+            None => self.run_bare_sync(phone, stored, &mut record, random).await,
+        };
+        record.contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(record.end_us);
+        record.attestations = std::mem::take(&mut *traffic.attestations.lock());
+        record.answers = std::mem::take(&mut *traffic.answers.lock());
+        record.retry_after_ms = retry_after.map(|delay| delay.as_millis() as u64);
+        let replies = std::mem::take(&mut *traffic.replies.lock());
+        add_replies(&mut record.peers, &replies.finish_replies(observer, stored_proof.as_ref()));
+        (record, retry_after)
+    }
+
+    /// Runs only the state machine of a sync, and writes what it reports to `record`. Returns its `retry_after`.
+    async fn run_bare_sync(
+        &self,
+        phone: &Phone,
+        stored: Option<StoredChain>,
+        record: &mut SyncRecord,
+        random: &mut Pcg64Mcg,
+    ) -> Option<Duration> {
+        let LoadContext { network, address_book, .. } = &*self.load;
         let indexes = address_book.draw_candidates(&self.settings, random);
         let mut addresses = Vec::with_capacity(indexes.len());
         for index in &indexes {
@@ -192,45 +234,67 @@ impl GroupContext {
             addresses.extend_from_slice(address_book.get_replicas(*index));
             addresses[start..].shuffle(random);
         }
-        let traffic = Arc::new(SyncTraffic::new(address_book.clone(), observer.clone()));
-        let environment = observe_environment(phone.environment.clone(), &traffic);
-        let mut session = Session::new(&network.consensus, &addresses, environment)
-            .with_roles(&self.get_roles())
-            .with_budget(TrafficBudget::new(phone.tickets.clone()));
+        let budget = TrafficBudget::new(phone.tickets.clone());
+        let mut session =
+            phone.platform.create_session(&network.consensus, &addresses, &self.get_roles(), budget);
         drop(addresses);
-        let stored_proof = stored.as_ref().map(|stored| stored.proof.clone());
         let machine = session.create_sync(phone.options.clone(), session.build_candidate_list(), stored);
-        let keys = Vec::from_iter(session.list_candidates().into_iter().map(|candidate| candidate.key));
-        let outcome = session
-            .run_machine(ObservedMachine::new(machine, &traffic, &indexes, &keys), &Flag::default())
-            .await;
-        record.end_us = get_unix_micros();
-        record.contacts = std::mem::take(&mut *traffic.contacts.lock()).finish_contacts(record.end_us);
-        record.attestations = std::mem::take(&mut *traffic.attestations.lock());
-        (record.answers, record.candidate_count) =
-            (std::mem::take(&mut *traffic.answers.lock()), indexes.len());
+        let outcome = session.run_machine(machine, &Flag::default()).await;
+        (record.end_us, record.candidate_count) = (get_unix_micros(), indexes.len());
         (record.header_count, record.byte_count) = (outcome.header_count as u64, session.count_bytes());
         record.queued_ms = outcome.queued_duration.as_millis() as u64;
-        record.retry_after_ms = outcome.retry_after.map(|delay| delay.as_millis() as u64);
-        let replies =
-            std::mem::take(&mut *traffic.replies.lock()).finish_replies(observer, stored_proof.as_ref());
-        record.peers = build_peer_records(outcome.peers, &indexes, &replies);
+        // A listed entry that has proved a heavier tip has a report, but no index.
+        record.peers = Vec::from_iter(outcome.peers.into_iter().filter_map(|report| {
+            Some(create_peer_record(*indexes.get(report.peer)?, report.outcome, report.cause))
+        }));
         record.result = match outcome.result {
             Ok(adopted) => {
-                self.adopted_chains.insert_chain(adopted.chain());
-                SyncResult::Verified {
-                    tip: adopted.tip(),
-                    stable_tip: adopted.stable_tip(),
-                    proof: observer.observe_proof(adopted.proof()),
-                    is_stored_tip_reorged: matches!(
-                        adopted.stored_tip_relation(),
-                        Some(StoredTipRelation::Reorged { .. })
-                    ),
-                }
+                let is_reorged =
+                    matches!(adopted.stored_tip_relation(), Some(StoredTipRelation::Reorged { .. }));
+                self.record_adoption(adopted.chain(), adopted.tip(), adopted.stable_tip(), is_reorged)
             }
             Err(reason) => SyncResult::Undecided { reason: reason.get_code().to_owned() },
         };
-        (record, outcome.retry_after)
+        outcome.retry_after
+    }
+
+    /// Like [`Self::run_bare_sync`], with all that `wallet` does around the sync. Its list can change, so
+    /// `candidate_count` stays 0.
+    async fn run_wallet_sync(
+        &self,
+        wallet: &Wallet<ObservedPlatform>,
+        stored: Option<StoredChain>,
+        traffic: &SyncTraffic,
+        record: &mut SyncRecord,
+    ) -> Option<Duration> {
+        wallet.replace_chain(stored).await;
+        let report = wallet.sync(self.settings.timeout).await.expect("the wallet has no state file");
+        record.end_us = get_unix_micros();
+        (record.header_count, record.byte_count) = (report.header_count as u64, report.byte_count);
+        record.queued_ms = report.queued_duration.as_millis() as u64;
+        record.peers = Vec::from_iter(report.peers.into_iter().filter_map(|summary| {
+            Some(create_peer_record(traffic.find_index(&summary.peer.key)?, summary.outcome, summary.cause))
+        }));
+        record.result = match report.result {
+            Ok(VerifiedTip { tip, stable_tip, reorg, .. }) => {
+                let chain = wallet.replace_chain(None).await.expect("the wallet has verified a chain");
+                self.record_adoption(&chain, tip, stable_tip, reorg.is_some())
+            }
+            Err(reason) => SyncResult::Undecided { reason: reason.get_code().to_owned() },
+        };
+        report.retry_after
+    }
+
+    fn record_adoption(
+        &self,
+        chain: &StoredChain,
+        tip: BlockReference,
+        stable_tip: BlockReference,
+        is_stored_tip_reorged: bool,
+    ) -> SyncResult {
+        self.adopted_chains.insert_chain(chain);
+        let proof = self.load.observer.observe_proof(&chain.proof);
+        SyncResult::Verified { tip, stable_tip, proof, is_stored_tip_reorged }
     }
 
     /// Returns an environment whose traffic shares one new link, unless nothing is shaped.
@@ -262,26 +326,18 @@ impl GroupContext {
     }
 }
 
-/// Returns the peers of `reports`, and as silent ones any others that sent one of `replies`.
-fn build_peer_records(
-    reports: Vec<PeerReport>,
-    indexes: &[usize],
-    replies: &[(usize, RecordId)],
-) -> Vec<PeerRecord> {
-    let create_record = |peer, outcome, cause| {
-        let replies = replies.iter().filter(|(sender, _)| *sender == peer).map(|(_, id)| *id).collect();
-        PeerRecord { peer, outcome, cause, replies }
-    };
-    // A listed entry that has proved a heavier tip has a report, but no index.
-    let records = reports.into_iter().filter(|report| report.peer < indexes.len()).map(|report| {
-        let cause = report.cause.filter(|_| report.outcome == PeerOutcome::WrongReply);
-        create_record(indexes[report.peer], report.outcome, cause)
-    });
-    let mut records: Vec<_> = records.collect();
-    for (peer, _) in replies {
-        if records.iter().all(|record| record.peer != *peer) {
-            records.push(create_record(*peer, PeerOutcome::Silent, None));
-        }
+fn create_peer_record(peer: usize, outcome: PeerOutcome, cause: Option<String>) -> PeerRecord {
+    let cause = cause.filter(|_| outcome == PeerOutcome::WrongReply);
+    PeerRecord { peer, outcome, cause, replies: Vec::new() }
+}
+
+/// Adds each of `replies` to the record of its sender. One that has no record gets that of a silent peer.
+fn add_replies(records: &mut Vec<PeerRecord>, replies: &[(usize, RecordId)]) {
+    for &(peer, id) in replies {
+        let index = records.iter().position(|record| record.peer == peer).unwrap_or_else(|| {
+            records.push(create_peer_record(peer, PeerOutcome::Silent, None));
+            records.len() - 1
+        });
+        records[index].replies.push(id);
     }
-    records
 }

@@ -48,15 +48,17 @@ impl SyncTraffic {
         }
     }
 
+    /// Returns the index in the address book of the peer with `key`.
+    pub(super) fn find_index(&self, key: &PublicKey) -> Option<usize> {
+        self.address_book.find_index(&shorten_key(key))
+    }
+
     /// Records any reply of `node`, unless an earlier one has shown as much.
     pub(super) fn add_answer(&self, node: PublicKey, stated_tip: Option<(ShortHash, bool)>, time_us: u64) {
         let is_known = |answer: &AnswerRecord| {
             answer.node == node && (stated_tip.is_none() || answer.stated_tip == stated_tip)
         };
-        let has_claim = || {
-            let index = self.address_book.find_index(&shorten_key(&node));
-            index.is_some_and(|index| self.contacts.lock().has_claim(index))
-        };
+        let has_claim = || self.find_index(&node).is_some_and(|index| self.contacts.lock().has_claim(index));
         let mut answers = self.answers.lock();
         if !answers.iter().any(is_known) && (stated_tip.is_some() || !has_claim()) {
             answers.push(AnswerRecord { node, time_us, stated_tip });
@@ -199,7 +201,7 @@ impl ObservedSocket {
             sent.request.get_tag() == tag && sent.peer.to_socket_address() == Some(source)
         })?;
         let (node, time_us) = (self.requests[index].peer.key, get_unix_micros());
-        let is_peer = self.traffic.address_book.find_index(&shorten_key(&node)).is_some();
+        let is_peer = self.traffic.find_index(&node).is_some();
         let stated_tip = match (&self.requests[index].request, &reply) {
             (_, DatagramReply::Hello { status, .. }) => Some((status.tip, status.is_ready)),
             // The contact of a peer has its claims.
@@ -238,7 +240,7 @@ impl ObservedSocket {
             }
             return Some(());
         }
-        let index = self.traffic.address_book.find_index(&shorten_key(&peer.key))?;
+        let index = self.traffic.find_index(&peer.key)?;
         let (tip, body, chunk) = match (request, reply) {
             (
                 DatagramRequest::Claim { nonce, stripe: range, .. },
@@ -274,7 +276,7 @@ impl DatagramSocket for ObservedSocket {
             // Any other request can go to an entry, which need not be drawn.
             match &request {
                 DatagramRequest::Claim { .. } => {
-                    if let Some(index) = self.traffic.address_book.find_index(&shorten_key(&peer.key)) {
+                    if let Some(index) = self.traffic.find_index(&peer.key) {
                         self.traffic.contacts.lock().record_request(index, time_us);
                     }
                 }

@@ -59,6 +59,9 @@ pub struct ClientGroup {
     pub websocket_share: f64,
     /// The fraction of the clients without UDP that know so from an earlier sync.
     pub known_blocked_share: f64,
+    /// The fraction of syncs that are a whole wallet's, which fetches any signed list that is newer than the network
+    /// file's. It draws its peers uniformly. The other syncs never look for a list.
+    pub old_list_share: f64,
     /// The fraction of arrivals that send a transaction instead of syncing.
     pub send_share: f64,
     /// The fraction of arrivals that confirm a payment of the history, after an unrecorded sync.
@@ -98,6 +101,7 @@ impl Default for ClientGroup {
             blocked_udp_share: 0.0,
             websocket_share: 0.0,
             known_blocked_share: 0.0,
+            old_list_share: 0.0,
             send_share: 0.0,
             confirm_share: 0.0,
             peers: None,
@@ -148,6 +152,7 @@ impl ClientGroup {
         check_range("websocket_share", self.websocket_share, 0.0..=1.0)?;
         check_range("blocked_udp_share", self.blocked_udp_share, 0.0..=1.0)?;
         check_range("known_blocked_share", self.known_blocked_share, 0.0..=1.0)?;
+        check_range("old_list_share", self.old_list_share, 0.0..=1.0)?;
         check_range("send_share", self.send_share, 0.0..=1.0)?;
         check_range(
             "send_share + confirm_share",

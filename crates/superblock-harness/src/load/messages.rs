@@ -83,8 +83,8 @@ impl OpenRequest {
 
 struct StreamObserver<'a> {
     traffic: &'a SyncTraffic,
-    /// Each candidate's index in the address book. Monitors and listed entries have none.
-    indexes: &'a [usize],
+    /// Each candidate's index in the address book. Monitors, listed entries and peers that a newer list has added have none.
+    indexes: &'a [Option<usize>],
     /// The key of each candidate, with the monitors and the entries.
     keys: &'a [PublicKey],
     /// By the connection's serial number.
@@ -96,14 +96,14 @@ struct StreamObserver<'a> {
 }
 
 impl<'a> StreamObserver<'a> {
-    fn new(traffic: &'a SyncTraffic, indexes: &'a [usize], keys: &'a [PublicKey]) -> Self {
+    fn new(traffic: &'a SyncTraffic, indexes: &'a [Option<usize>], keys: &'a [PublicKey]) -> Self {
         let (open_requests, entry_connections) = Default::default();
         Self { traffic, indexes, keys, open_requests, last_connect: None, entry_connections }
     }
 
     /// Returns the peer that `connection` asks as a drawn one.
     fn find_asked_peer(&self, connection: ConnectionId) -> Option<usize> {
-        let peer = self.indexes.get(connection.endpoint.peer).copied();
+        let peer = self.indexes[connection.endpoint.peer];
         peer.filter(|_| !self.entry_connections.contains(&connection.serial))
     }
 
@@ -123,8 +123,8 @@ impl<'a> StreamObserver<'a> {
         let mut open = OpenRequest { time_us, ..OpenRequest::default() };
         open.add_request(request);
         open.relay_requests.iter().for_each(|request| self.traffic.add_relay_request(request, time_us));
-        let peer = self.indexes.get(connection.endpoint.peer);
-        let is_asked = peer.is_some_and(|peer| self.traffic.contacts.lock().has_contact(*peer));
+        let peer = self.indexes[connection.endpoint.peer];
+        let is_asked = peer.is_some_and(|peer| self.traffic.contacts.lock().has_contact(peer));
         if open.demand >= if is_asked { Demand::Data } else { Demand::Claim } {
             self.entry_connections.remove(&connection.serial);
         } else if self.last_connect.is_some_and(|(last, _)| last == connection) {
@@ -248,8 +248,8 @@ impl<'a> StreamObserver<'a> {
                 1
             }
             Response::Segment { segment, is_last } => {
-                if let Some((peer, tip)) = self.indexes.get(connection.endpoint.peer).zip(request.tip) {
-                    replies.lock().add_segment(observer, *peer, &tip, &segment);
+                if let Some((peer, tip)) = self.indexes[connection.endpoint.peer].zip(request.tip) {
+                    replies.lock().add_segment(observer, peer, &tip, &segment);
                 }
                 usize::from(is_last)
             }
@@ -270,7 +270,7 @@ impl<'a, M> ObservedMachine<'a, M> {
     pub(super) fn new(
         machine: M,
         traffic: &'a SyncTraffic,
-        indexes: &'a [usize],
+        indexes: &'a [Option<usize>],
         keys: &'a [PublicKey],
     ) -> Self {
         Self { machine: Box::new(machine), observer: StreamObserver::new(traffic, indexes, keys) }
@@ -337,7 +337,7 @@ mod tests {
     /// Returns the contacts at 100 us. Each exchange has a connection to `peer`, and its response takes 10 us.
     fn record_exchanges(peer: usize, exchanges: &[(Request, Option<Response>)]) -> Vec<ContactRecord> {
         let traffic = create_traffic(&build_history(10, 1));
-        let mut observer = StreamObserver::new(&traffic, &[0], &KEYS);
+        let mut observer = StreamObserver::new(&traffic, &[Some(0), None], &KEYS);
         for (serial, (request, response)) in (0..).zip(exchanges) {
             let connection = ConnectionId { endpoint: Endpoint { peer, replica: 0 }, serial };
             let batch = Request::Batch {
@@ -367,7 +367,7 @@ mod tests {
     #[test]
     fn ticket_of_an_entry_is_an_answer_with_its_tip() {
         let traffic = create_traffic(&build_history(10, 1));
-        let mut observer = StreamObserver::new(&traffic, &[0], &KEYS);
+        let mut observer = StreamObserver::new(&traffic, &[Some(0), None], &KEYS);
         let connection = ConnectionId { endpoint: Endpoint { peer: 1, replica: 0 }, serial: 0 };
         let status = EntryStatus { tip: [7; 20], is_ready: true, ..EntryStatus::default() };
         observer.observe_action(
@@ -393,7 +393,7 @@ mod tests {
     fn wait_ends_with_the_last_message_of_the_last_response() {
         let prover = build_history(200, 1);
         let traffic = create_traffic(&prover);
-        let mut observer = StreamObserver::new(&traffic, &[0], &KEYS);
+        let mut observer = StreamObserver::new(&traffic, &[Some(0), None], &KEYS);
         let connection = ConnectionId { endpoint: Endpoint { peer: 0, replica: 0 }, serial: 0 };
         let proof_request = Request::Proof { after_height: 0, before_height: 200, header_limit: 999 };
         for request in [proof_request.clone(), proof_request] {

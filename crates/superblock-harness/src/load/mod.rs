@@ -16,6 +16,7 @@ mod scheduler;
 mod sockets;
 mod stored_chains;
 mod threads;
+mod wallet;
 
 use std::{
     path::PathBuf,

@@ -55,14 +55,10 @@ impl Confirmations {
 
 impl GroupContext {
     fn create_wallet(&self, random: &mut Pcg64Mcg) -> Client {
-        let address_book = &self.load.address_book;
-        let indexes = address_book.draw_candidates(&self.settings, random);
-        let peers = indexes.iter().flat_map(|index| address_book.get_replicas(*index)).cloned().collect();
+        let network = NetworkFile { publisher: None, ..self.draw_network(random) };
         let (link, sync) = self.draw_client_settings(true, random);
         let environment = self.create_environment(link, random.random());
         let options = ClientOptions { environment, sync, ..ClientOptions::default() };
-        let network =
-            NetworkFile { peers, roles: self.get_roles(), publisher: None, ..self.load.network.clone() };
         Client::new(network, None, options).expect("the wallet has peers and no state file")
     }
 

@@ -110,6 +110,9 @@ pub struct Arguments {
     /// The fraction of phones that use only the listed ws:// and wss:// entries, as browsers do.
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     websocket_share: f64,
+    /// The fraction of phones that fetch a signed list which is newer than the network file's. They draw peers uniformly.
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
+    old_list_share: f64,
     /// The fraction of arrivals that send a transaction instead of syncing.
     #[arg(long, value_name = "FRACTION", default_value_t = 0.0)]
     send_share: f64,
@@ -129,7 +132,7 @@ impl Arguments {
         let Self { rate, fresh_share, abandoned_share, retry_count, .. } = *self;
         let Self { round_trip, jitter, kilobits_per_second, loss, blocks_udp, .. } = *self;
         let Self { obeys_retry_after, direct_peer_count, send_share, confirm_share, .. } = *self;
-        let Self { blocked_udp_share, known_blocked_share, .. } = *self;
+        let Self { blocked_udp_share, known_blocked_share, old_list_share, .. } = *self;
         ClientGroup {
             name: self.group.clone(),
             rate,
@@ -144,6 +147,7 @@ impl Arguments {
             blocked_udp_share,
             websocket_share: self.websocket_share,
             known_blocked_share,
+            old_list_share,
             send_share,
             confirm_share,
             source_network: self.source_network,
