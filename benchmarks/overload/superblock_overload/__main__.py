@@ -1,4 +1,4 @@
-"""Runs one case, and exits with 1 if the checker finds a violation."""
+"""Runs one case, and exits with 1 if the checker finds a violation or an event misses a target."""
 
 import os
 import signal
@@ -7,10 +7,11 @@ import tempfile
 from contextlib import ExitStack, chdir
 
 from .cases import CASES
+from .events import EVENT_NAMES
 from .network import Network
 from .options import parse_options
 
-options = parse_options(list(CASES))
+options = parse_options(list(CASES), EVENT_NAMES)
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 with ExitStack() as stack:
     if options.output_directory:

@@ -1,30 +1,22 @@
 """Each case prints its figures, and returns the number of the checker's violations."""
 
-import json
 import math
 import shutil
-import signal
 import time
 from collections.abc import Callable
 
 from .capacity import StepResult, estimate_capacity
+from .events import measure_events
 from .firewall import check_firewalls
-from .load import Load, check_histories, read_cpu_seconds
-from .network import Network, Node
-from .report import INTERVAL_SECONDS, History, Usage, get_percentile
+from .load import OVERLOAD_MEMORY_SECONDS, Load, check_histories, read_cpu_seconds
+from .network import Network, sleep_until
+from .report import INTERVAL_SECONDS, LATENCY_LIMIT_SECONDS, History, Usage, get_percentile
 from .tunnel import BETWEEN_NODES
 
 STEADY_TIMEOUT_SECONDS = 30
 # The steady load before a trigger.
 CONTROL_SECONDS = 10
 RECOVERED_SHARE = 0.95
-LATENCY_LIMIT_SECONDS = 1
-# The approximate time for which the nodes remember an overload.
-OVERLOAD_MEMORY_SECONDS = 10
-
-
-def sleep_until(unix_seconds: float) -> None:
-    time.sleep(max(0, unix_seconds - time.time()))
 
 
 def print_figures(history: History, usage: Usage) -> None:
@@ -111,13 +103,13 @@ def measure_entry_faults(network: Network) -> int:
     sleep_until(start + interval)
     killed_node.cut_power()
     shutil.rmtree(killed_node.data_directory)
-    record_fault("replace_disk", killed_node)
+    killed_node.record_fault("replace_disk")
     sleep_until(start + 2 * interval)
     killed_node.start_process()
-    for index, (action, number) in enumerate([("pause", signal.SIGSTOP), ("resume", signal.SIGCONT)], 3):
-        sleep_until(start + index * interval)
-        record_fault(action, paused_node)
-        paused_node.process.send_signal(number)
+    sleep_until(start + 3 * interval)
+    paused_node.pause_process()
+    sleep_until(start + 4 * interval)
+    paused_node.resume_process()
     usage = load.measure_usage(interval - 1)
     print_figures(load.finish_calls(), usage)
     return check_histories(network)
@@ -165,12 +157,6 @@ def run_burst(network: Network, rate: float) -> Load:
     return load
 
 
-def record_fault(action: str, node: Node) -> None:
-    record = {"type": "fault", "time_us": time.time_ns() // 1000, "action": action, "nodes": [node.checked_key]}
-    with open("faults.jsonl", "a") as file:
-        print(json.dumps(record), file=file)
-
-
 def run_faults(network: Network, _: float) -> None:
     end = time.time() + network.options.duration
     miner, *stopped_nodes = network.honest_peers[: 1 + len(network.peers) // 5]
@@ -178,20 +164,17 @@ def run_faults(network: Network, _: float) -> None:
     for node in [*stopped_nodes, repairing_node]:
         node.cut_power()
     shutil.rmtree(stopped_nodes[0].data_directory)
-    record_fault("replace_disk", stopped_nodes[0])
-    record_fault("pause", paused_node)
-    paused_node.process.send_signal(signal.SIGSTOP)
+    stopped_nodes[0].record_fault("replace_disk")
+    paused_node.pause_process()
     segments = sorted(repairing_node.data_directory.glob("*.segment"))
     segments[min(1, len(segments) - 1)].unlink()
-    record_fault("replace_disk", repairing_node)
+    repairing_node.record_fault("replace_disk")
     repairing_node.start_process()
-    reorg_arguments = [f"--peer={miner.peer}", f"--data-directory={miner.data_directory}", "--history=reorg.jsonl"]
-    network.start_process("reorg", network.options.node, "reorg", *reorg_arguments)
+    miner.start_reorg(6)
     sleep_until(end)
     for node in stopped_nodes:
         node.start_process()
-    paused_node.process.send_signal(signal.SIGCONT)
-    record_fault("resume", paused_node)
+    paused_node.resume_process()
 
 
 CASES: dict[str, Callable[[Network], int]] = {
@@ -199,6 +182,7 @@ CASES: dict[str, Callable[[Network], int]] = {
     "overload": measure_overload,
     "recovery": lambda network: measure_recovery(network, run_burst),
     "faults": lambda network: measure_recovery(network, run_faults),
+    "events": measure_events,
     "firewall": check_firewalls,
     "entries": measure_entry_scaling,
     "entry-faults": measure_entry_faults,

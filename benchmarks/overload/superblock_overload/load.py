@@ -3,15 +3,19 @@
 import json
 import os
 import shlex
+import signal
 import subprocess
 import time
 from pathlib import Path
+from typing import Any
 
 from .network import Network, has_option, wait_until
 from .report import History, Usage
 from .tunnel import PHONE_NETWORK, PHONE_TCP, PHONE_UDP
 
 OLD_WALLET_SHARE = 0.2
+# The approximate time for which the nodes remember an overload.
+OVERLOAD_MEMORY_SECONDS = 10
 VARIANT_ARGUMENTS = {
     "retry": "--retries=3 --obey-retry-after",
     "no-udp": "--blocked-udp-share=0.1 --known-blocked-share=0.5",
@@ -30,9 +34,9 @@ def read_peak_megabytes(process_id: int) -> float:
 
 
 class Load:
-    """One generator for each wallet executable."""
+    """One generator for each wallet executable. `words` are further arguments of the one for `options.wallet`."""
 
-    def __init__(self, network: Network, name: str, rate: float, duration: float, timeout: float) -> None:
+    def __init__(self, network: Network, name: str, rate: float, duration: float, timeout: float, *words: str) -> None:
         self._network, self._duration = network, duration
         self._first_counts = network.tunnel.read_counts()
         options, variants = network.options, network.options.variants
@@ -42,7 +46,7 @@ class Load:
         if "no-payments" not in variants:
             arguments += [f"--send-share={send_share}", f"--confirm-share={confirm_share}", "--abandoned-share=0.02"]
         arguments += " ".join(VARIANT_ARGUMENTS.get(variant, "") for variant in variants).split()
-        wallets = [("phones", options.wallet, 1.0, shlex.split(options.load_arguments))]
+        wallets = [("phones", options.wallet, 1.0, [*words, *shlex.split(options.load_arguments)])]
         if options.old_wallet and "old-wallets" in variants:
             wallets = [("phones", options.wallet, 1 - OLD_WALLET_SHARE, wallets[0][3])]
             wallets.append(("old", options.old_wallet, OLD_WALLET_SHARE, []))
@@ -85,6 +89,10 @@ class Load:
         megabytes = sum(map(read_peak_megabytes, groups[2]))
         return Usage(nodes, tunnel, generators, len(self._network.client_cores), megabytes)
 
+    def stop_arrivals(self) -> None:
+        for process in self._processes.values():
+            process.send_signal(signal.SIGINT)
+
     def finish_calls(self) -> History:
         """Waits for every call to end."""
         for path, process in self._processes.items():
@@ -94,22 +102,38 @@ class Load:
         return History.read_files(list(self._processes), [last - first for last, first in counts])
 
 
-def check_histories(network: Network) -> int:
-    """Checks every history and event log. Prints the result, and returns the number of violations."""
-    ready_count = sum(node.is_ready() for node in network.honest_nodes)
+def stop_nodes(network: Network) -> None:
+    """Completes the event logs."""
     for node in network.honest_nodes:
         node.cut_power()
     for node in network.entries:
         path = Path(f"{node.index}.events")
         path.write_text(path.read_text().replace(node.key[:64], node.checked_key))
-    paths = [*Path().glob("*.jsonl"), *Path().glob("*.events")]
+
+
+def run_checker(network: Network, load_name: str = "") -> dict[str, Any]:
+    """Returns the report on the event logs, and on the loads whose name starts with `load_name`."""
+    patterns = [f"{load_name}*.jsonl", "faults.jsonl", "reorg-*.jsonl", "*.events"]
+    paths = sorted({path for pattern in patterns for path in Path().glob(pattern)})
     command: list[str | Path] = [network.newest_executable, "check", "--json", "--chain=history", *paths]
-    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+    output = subprocess.run(command, stdout=subprocess.PIPE).stdout
+    Path(f"{load_name}check.json").write_bytes(output)
+    return dict(json.loads(output))
+
+
+def format_violations(report: dict[str, Any]) -> str:
     names = "".join(f" {name}" for name, promise in report["promises"].items() if promise["violation_count"])
+    return f"{report['violation_count']} violations{names}"
+
+
+def check_histories(network: Network) -> int:
+    """Checks every history and event log. Prints the result, and returns the number of violations."""
+    ready_count = sum(node.is_ready() for node in network.honest_nodes)
+    stop_nodes(network)
+    report = run_checker(network)
     print(
-        f"checker: {report['violation_count']} violations{names}, "
+        f"checker: {format_violations(report)}, "
         f"{report['hostile_tip_count']} hostile tips, {report['unchecked_count']} unchecked; "
         f"{ready_count} of {len(network.honest_nodes)} nodes ready"
     )
-    Path("check.json").write_text(json.dumps(report))
     return int(report["violation_count"])

@@ -5,6 +5,7 @@ import math
 import os
 import shlex
 import shutil
+import signal
 import subprocess
 import time
 import urllib.request
@@ -18,6 +19,8 @@ from .tunnel import Tunnel
 
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 BLOCK_SECONDS = 2
+# The entry machines of the case `events`.
+ENTRY_COUNT = 4
 FORK_ARGUMENTS = "--strategy superblock-fork --fault none --seed 3"
 
 
@@ -43,6 +46,10 @@ def wait_until(is_satisfied: Callable[[], object], description: str, timeout: fl
     raise TimeoutError(f"waited {timeout} s for {description}")
 
 
+def sleep_until(unix_seconds: float) -> None:
+    time.sleep(max(0, unix_seconds - time.time()))
+
+
 def link_history(source: Path, target: Path) -> None:
     """Copies `source`, with hard links for its immutable segments."""
     shutil.copytree(
@@ -61,7 +68,9 @@ class Node:
         # The checker tells nodes apart by key, so each machine keeps its own for that.
         self.checked_key = self.key[:64]
         self.data_directory = Path(f"data-{index}")
-        self.core = network.node_core
+        self.config_file = Path(f"{index}.toml")
+        self.config_file.touch()
+        self.core = network.node_cores[index % len(network.node_cores)]
         self.arguments: list[object] = []
         self.process: subprocess.Popen[bytes]
 
@@ -72,6 +81,7 @@ class Node:
         else:
             command = ["taskset", "-c", str(self.core), "nice", "-n", "19", network.options.node, "node"]
             command += [f"--data-directory={self.data_directory}", f"--event-log={self.index}.events"]
+            command += [f"--config={self.config_file}"]
             command += [f"--source-ip={self.host}", "--no-discovery", *shlex.split(network.options.node_arguments)]
         command += ["--json", "--network=network.toml", f"--key-file={self.index}.key", f"--listen={self.host}:7400"]
         network.tunnel.is_offline[self.index + 1] = False
@@ -82,6 +92,30 @@ class Node:
         self._network.tunnel.is_offline[self.index + 1] = True
         self.process.kill()
         self.process.wait()
+
+    def reload_config(self, text: str) -> None:
+        self.config_file.write_text(text)
+        self.process.send_signal(signal.SIGHUP)
+
+    def record_fault(self, action: str) -> None:
+        """Tells the checker of a `pause`, `resume` or `replace_disk`."""
+        record = {"type": "fault", "time_us": time.time_ns() // 1000, "action": action, "nodes": [self.checked_key]}
+        with open("faults.jsonl", "a") as file:
+            print(json.dumps(record), file=file)
+
+    def pause_process(self) -> None:
+        self.record_fault("pause")
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume_process(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+        self.record_fault("resume")
+
+    def start_reorg(self, depth: int) -> subprocess.Popen[bytes]:
+        """Replaces the last `depth` blocks with a heavier branch."""
+        arguments = [f"--peer={self.peer}", f"--data-directory={self.data_directory}", f"--depth={depth}"]
+        arguments += [f"--history=reorg-{time.time_ns()}.jsonl"]
+        return self._network.start_process("reorg", self._network.options.node, "reorg", *arguments)
 
     def fetch_text(self, path: str) -> str:
         with HTTP.open(f"http://127.0.0.1:{8400 + self.index}{path}", timeout=3) as response:
@@ -94,6 +128,12 @@ class Node:
             return bool(json.loads(self.fetch_text(path))["ready"])
         return False
 
+    def fetch_tip(self) -> object:
+        return json.loads(self.fetch_text("/v1/status"))["tip"]
+
+    def has_marks(self) -> bool:
+        return any(peer["status"] != "healthy" for peer in json.loads(self.fetch_text("/v1/peers"))["peers"])
+
     def has_scrubbed(self) -> bool:
         return "scrub_passes_total 0" not in self.fetch_text("/metrics")
 
@@ -103,7 +143,9 @@ class Network:
 
     def __init__(self, options: Options, stack: ExitStack) -> None:
         self.options, self._stack = options, stack
-        self.node_core, *self.client_cores = sorted(os.sched_getaffinity(0))
+        cores, self.has_node_links = sorted(os.sched_getaffinity(0)), options.case == "events"
+        node_core_count = max(1, len(cores) // 3) if self.has_node_links else 1
+        self.node_cores, self.client_cores = cores[:node_core_count], cores[node_core_count:]
         entry_count = max(options.entry_counts) if options.case.startswith("entr") else 0
         has_firewall = options.case == "firewall"
         if len(self.client_cores) < 2 + entry_count and not has_firewall:
@@ -112,20 +154,21 @@ class Network:
         is_node_newest = has_option(options.node, "network-file", "--monitor")
         # It runs the hostile nodes and the checker.
         self.newest_executable = options.node if is_node_newest else options.wallet
-        has_link = "link" in variants
+        has_link = "link" in variants or self.has_node_links
         self.tunnel = Tunnel(
             packet_seconds=0 if has_link or has_firewall else options.packet_cost / 1e6,
-            link_rate=options.link_packets if has_link else math.inf,
+            link_rate=options.link_packets if "link" in variants else math.inf,
             maps_addresses="nat" not in variants and not has_firewall,
             drops_relays="no-relay" in variants,
         )
-        self.tunnel_process_id = self.tunnel.start_process(self.client_cores[0] if has_link else self.node_core, stack)
+        self.tunnel_process_id = self.tunnel.start_process((self.client_cores if has_link else cores)[0], stack)
         hostile_count = options.peer_count * 7 // 20 if {"fork", "hostile-entries"} & set(variants) else 0
         honest_count = options.peer_count - hostile_count
         self.peers = [Node(self, index, index >= honest_count) for index in range(options.peer_count)]
         self.monitors = [Node(self, options.peer_count + index) for index in range(3 * ("monitors" in variants))]
-        self.entries = [Node(self, len(self.peers + self.monitors) + index) for index in range(entry_count)]
-        for node in self.entries:
+        machine_count = entry_count or ENTRY_COUNT * ("entries" in variants)
+        self.entries = [Node(self, len(self.peers + self.monitors) + index) for index in range(machine_count)]
+        for node in self.entries[:entry_count]:
             node.core = self.client_cores.pop()
             self.tunnel.start_process(node.core, stack, node.host)
         for node in self.entries[1:]:
@@ -152,7 +195,8 @@ class Network:
         hostile_arguments = f"{self.options.hostile_arguments} --honest-directory data-0"
         for node in hostile_nodes:
             node.arguments += shlex.split(FORK_ARGUMENTS if "fork" in self.options.variants else hostile_arguments)
-        miners = self.honest_peers[::2]
+        # The case `events` adds each block itself, so that a tie lasts.
+        miners = [] if self.has_node_links else self.honest_peers[::2]
         for node in miners:
             node.arguments += ["--mine", f"--mining-interval={BLOCK_SECONDS * len(miners)}s"]
         for node in self.honest_nodes:
@@ -175,6 +219,7 @@ class Network:
             run_command(options.node, "generate", f"--blocks={options.block_count}", "--output-directory=history")
         for node in self.honest_nodes:
             link_history(Path("history"), node.data_directory)
+        self.publisher = run_command(options.node, "key", "generate", "publisher.key").split()[-1]
         self.write_network_file("network.toml", self.monitors, self.entries)
         self.write_network_file("wallet-network.toml", self.monitors, self.entries)
         self.write_network_file("network-without-roles.toml", [], [])
@@ -182,5 +227,6 @@ class Network:
     def write_network_file(self, name: str, monitors: list[Node], entries: list[Node]) -> None:
         roles = {"peer": self.peers, "monitor": monitors, "entry": entries}
         arguments = [f"--{role}={node.peer}" for role, nodes in roles.items() for node in nodes]
+        arguments += [f"--publisher={self.publisher}"]
         Path(name).unlink(missing_ok=True)
         run_command(self.options.node, "network-file", "--network=history/network.toml", *arguments, f"--output={name}")

@@ -14,6 +14,8 @@ cases:
   recovery  FACTOR (0.5) times the capacity throughout, and 3 times that load in addition for DURATION
   faults    FACTOR (0.5) times the capacity throughout. For DURATION, a fifth of the peers lose power,
             one is paused, and one repairs a segment. One disk is emptied, and 6 blocks are reorged.
+  events    each of --events in turn, at the documented sizing. Each node has its own link, whose packet rate stands
+            for its cores. A crash or a tie lasts for DURATION. Exits with 1 if an event misses a target.
   entries   finds the capacity with each of --entry-counts machines of one entry. Each machine has its own
             core and tunnel, so this needs as many further cores.
   entry-faults
@@ -27,6 +29,7 @@ VARIANTS = {
     "fork": "7 of 20 peers serve a 50,000-block superblock-fork",
     "hostile-entries": "7 of 20 peers run `hostile-node` with --hostile-arguments",
     "monitors": "3 monitors are listed",
+    "entries": "in the case events, 4 machines of one entry are listed, which stand for 16 cores each",
     "payments": "2% of the calls are sends and 10% are confirmations",
     "no-payments": "every call is a sync",
     "loss": "each phone's link loses 10% of its packets",
@@ -65,6 +68,7 @@ class Options:
     packet_cost: float
     link_packets: float
     entry_counts: list[int]
+    events: list[str]
     history_directory: Path | None
     output_directory: Path | None
     node_arguments: str
@@ -76,7 +80,7 @@ def resolve_path(text: str) -> Path:
     return Path(text).resolve()
 
 
-def parse_options(cases: list[str]) -> Options:
+def parse_options(cases: list[str], events: list[str]) -> Options:
     variant_lines = "".join(f"  {name:16} {text}\n" for name, text in VARIANTS.items())
     parser = argparse.ArgumentParser(
         "scripts/measure-overload",
@@ -99,6 +103,12 @@ def parse_options(cases: list[str]) -> Options:
         default="1,2,4,8",
         help="(default: %(default)s)",
     )
+    parser.add_argument(
+        "--events",
+        type=lambda text: text.split(","),
+        default=",".join(events),
+        help="those of a role without a node are skipped (default: %(default)s)",
+    )
     parser.add_argument("--history-directory", type=resolve_path, help="the output of `generate`, to use again")
     parser.add_argument("--output-directory", type=resolve_path, help="a new directory that keeps logs and histories")
     parser.add_argument("--node-arguments", default="", help="for each `node`")
@@ -116,6 +126,8 @@ def parse_options(cases: list[str]) -> Options:
     options = Options(**{**values, "wallet": values["wallet"] or values["node"]})
     if unknown_variants := set(options.variants) - set(VARIANTS):
         parser.error(f"unknown variants {sorted(unknown_variants)}, expected some of {list(VARIANTS)}")
+    if unknown_events := set(options.events) - set(events):
+        parser.error(f"unknown events {sorted(unknown_events)}, expected some of {events}")
     if "old-wallets" in options.variants and not options.old_wallet:
         parser.error("the variant old-wallets needs --old-wallet")
     if options.peer_count < 10:

@@ -10,6 +10,8 @@ from pathlib import Path
 from .tunnel import COUNTER_NAMES
 
 INTERVAL_SECONDS = 5
+# The p99 up to which a network carries its load.
+LATENCY_LIMIT_SECONDS = 1
 
 
 def get_percentile(values: Iterable[float], share: float) -> float:

@@ -4,6 +4,8 @@
 """
 
 import fcntl
+import heapq
+import itertools
 import math
 import multiprocessing
 import os
@@ -13,7 +15,6 @@ import struct
 import subprocess
 import time
 import zlib
-from collections import deque
 from collections.abc import MutableSequence
 from contextlib import ExitStack
 from pathlib import Path
@@ -57,6 +58,39 @@ def map_phone_address(packet: bytes) -> bytes:
     return packet
 
 
+class NodeLinks:
+    """One queue for each node, which all of its packets pass in both directions.
+
+    A node's index is the last byte of its address. All processes share the settings and the counters.
+    """
+
+    def __init__(self) -> None:
+        # Packets per second.
+        self.rates = multiprocessing.RawArray("d", [math.inf] * 256)
+        # The packets that a packet between two nodes counts as.
+        self.node_packet_cost = multiprocessing.RawValue("d", 1)
+        # The packets that were offered, dropped ones included.
+        self.offered_counts = multiprocessing.RawArray("d", 256)
+        self._free_times = [0.0] * 256
+
+    def enqueue_packet(self, index: int, now: float, cost: float) -> float | None:
+        """Returns the time at which the packet leaves the link of the node with `index`, or None if it is dropped."""
+        self.offered_counts[index] += cost
+        if self._free_times[index] > now + QUEUE_SECONDS:
+            return None
+        self._free_times[index] = max(self._free_times[index], now) + cost / self.rates[index]
+        return self._free_times[index]
+
+    def forward_packet(self, sender: int, receiver: int, now: float) -> float | None:
+        """Like `enqueue_packet`, for the links of both ends. A phone's index is 0."""
+        cost = self.node_packet_cost.value if sender and receiver else 1
+        send_time = self.enqueue_packet(sender, now, cost) if sender else now
+        if send_time is None or not receiver:
+            return send_time
+        receive_time = self.enqueue_packet(receiver, now, cost)
+        return None if receive_time is None else send_time + receive_time - now
+
+
 class Tunnel:
     """Each packet of a phone takes `packet_seconds` of CPU time, and a share of a link of `link_rate` packets/s."""
 
@@ -67,6 +101,9 @@ class Tunnel:
         self._counts: dict[str, MutableSequence[int]] = {}
         # By the last byte of a node's address.
         self.is_offline = multiprocessing.RawArray("b", 256)
+        # While it is set, no stream passes between a node with an even index and one with an odd index.
+        self.is_partitioned = multiprocessing.RawValue("b", False)
+        self.node_links = NodeLinks()
         commands = f"""link set lo up
             address add {socket.inet_ntoa(DEFAULT_ADDRESS)}/8 dev lo
             rule add priority 1 from 127.0.0.0/8 lookup local
@@ -109,41 +146,44 @@ class Tunnel:
         os.sched_setaffinity(0, [core])
         # The tunnel precedes the nodes, as a kernel's packet processing does.
         os.nice(-10)
-        is_offline = self.is_offline
-        phone_queue: deque[tuple[float, bytes]] = deque()
-        node_queue: deque[tuple[float, bytes]] = deque()
-        link_free_time = 0.0
+        is_offline, node_links = self.is_offline, self.node_links
+        # A heap by the time of delivery, and then by the order of arrival.
+        queue: list[tuple[float, int, bytes]] = []
+        serial_numbers, link_free_time = itertools.count(), 0.0
         while True:
-            now, next_time = time.monotonic(), math.inf
-            for queue in (phone_queue, node_queue):
-                while queue and queue[0][0] <= now:
-                    os.write(device, queue.popleft()[1])
-                next_time = min(next_time, queue[0][0]) if queue else next_time
+            now = time.monotonic()
+            while queue and queue[0][0] <= now:
+                os.write(device, heapq.heappop(queue)[2])
             try:
                 packet = os.read(device, 2048)
             except BlockingIOError:
-                select.select([device], [], [], min(next_time - now, 1))
+                select.select([device], [], [], min(queue[0][0] - now, 1) if queue else 1)
                 continue
-            is_from_node, is_to_node = packet[12:14] == NODE_PREFIX, packet[16:18] == NODE_PREFIX
+            sender = packet[15] if packet[12:14] == NODE_PREFIX else 0
+            receiver = packet[19] if packet[16:18] == NODE_PREFIX else 0
             is_udp = packet[9] == socket.IPPROTO_UDP
-            if packet[0] != 0x45 or (is_from_node and is_offline[packet[15]]):
+            if packet[0] != 0x45 or is_offline[sender]:
                 continue
-            is_deliverable = not (is_to_node and is_offline[packet[19]])
-            if is_from_node and is_to_node:
-                counts[BETWEEN_NODES] += 1
-                if is_deliverable and not (is_udp and self._drops_relays):
-                    node_queue.append((now + NODE_DELAY_SECONDS, packet))
+            is_between_nodes = sender and receiver
+            counts[
+                BETWEEN_NODES if is_between_nodes else TO_PHONES if sender else PHONE_UDP if is_udp else PHONE_TCP
+            ] += 1
+            if is_offline[receiver]:
                 continue
-            counts[TO_PHONES if is_from_node else PHONE_UDP if is_udp else PHONE_TCP] += 1
-            if not is_deliverable:
+            if is_between_nodes:
+                is_lost = self._drops_relays if is_udp else self.is_partitioned.value and (sender + receiver) % 2
+                if not is_lost and (delivery_time := node_links.forward_packet(sender, receiver, now)):
+                    heapq.heappush(queue, (delivery_time + NODE_DELAY_SECONDS, next(serial_numbers), packet))
                 continue
-            if link_free_time > now + QUEUE_SECONDS:
+            delivery_time = node_links.forward_packet(sender, receiver, now)
+            if delivery_time is None or link_free_time > now + QUEUE_SECONDS:
                 counts[DROPPED] += 1
                 continue
             link_free_time = max(link_free_time, now) + 1 / self._link_rate
             if self._maps_addresses and (is_udp or packet[9] == socket.IPPROTO_TCP):
                 packet = map_phone_address(packet)
-            phone_queue.append((link_free_time + PHONE_DELAY_SECONDS, packet))
+            delivery_time = max(delivery_time, link_free_time) + PHONE_DELAY_SECONDS
+            heapq.heappush(queue, (delivery_time, next(serial_numbers), packet))
             end_time = time.monotonic() + self._packet_seconds
             while time.monotonic() < end_time:
                 pass
