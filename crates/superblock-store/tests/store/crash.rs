@@ -170,6 +170,7 @@ fn failed_write_flush_or_rename_publishes_nothing_and_stops_the_store_unless_onl
                 );
                 assert_eq!(run.check_power_losses(), Ok(()), "{change:?}, {fault:?}");
                 assert_store_continues(&run);
+                assert_eq!(Run::new(change, Some(fault)).check_restart(), Ok(()), "{change:?}, {fault:?}");
             // Unused segments are removed after the change is durable; the next open retries.
             } else if operation != Operation::Remove {
                 assert_failure_is_contained(change, fault);
