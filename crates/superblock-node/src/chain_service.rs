@@ -10,7 +10,10 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, TipState, proof_cache::ProofCache};
+use crate::{
+    NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, TipState, pool::Recovery,
+    proof_cache::ProofCache,
+};
 
 /// Longer than the pause between two attempts at a repair or a merge.
 const DISK_FULL_DURATION: Duration = Duration::from_secs(6);
@@ -29,6 +32,8 @@ pub(crate) struct ChainService {
     pub handle: NodeHandle,
     /// The tip on which the node may mine although it is not ready.
     pub unready_mining_tip: watch::Sender<Option<BlockReference>>,
+    /// The proved work of the distant chain whose download advances, or 0.
+    pub pending_work: Mutex<Work>,
     proof_cache: ProofCache,
     /// Makes the fork choice, the flush and the publication one step.
     commit_lock: Mutex<()>,
@@ -86,7 +91,7 @@ impl StagedBranch {
             return Ok(false);
         }
         let (branch_fork_height, start_time) = (self.branch.fork().header.height, Instant::now());
-        let view =
+        let (view, recovery) =
             self.service.save_branch(self.branch).inspect_err(|error| self.service.report_error(error))?;
         let flush_time = Instant::now();
         let fork_height = find_fork_height(&old_view, &view, branch_fork_height);
@@ -111,7 +116,7 @@ impl StagedBranch {
             .pool()
             .remove_mined(&*view, fork_height)
             .unwrap_or_else(|error| handle.report_read_error(&error));
-        self.service.requeue_transactions(&old_view, fork_height, || store.view());
+        self.service.requeue_transactions(recovery, &old_view, branch_fork_height, || store.view());
         Ok(true)
     }
 }
@@ -159,6 +164,7 @@ impl ChainService {
             directory,
             handle,
             unready_mining_tip: watch::Sender::default(),
+            pending_work: Mutex::default(),
             proof_cache,
             commit_lock: Mutex::new(()),
             publish_lock: Mutex::new(()),
@@ -205,8 +211,9 @@ impl ChainService {
         }
         keep_chain(&old_view)?;
         tracing::warn!(block_count = old_view.tip_height() - height, "removing blocks from the future");
-        self.publish_view(self.save_branch(self.store.begin_branch(height)?)?, Some(height), false);
-        self.requeue_transactions(&old_view, height, || self.store.view());
+        let (view, recovery) = self.save_branch(self.store.begin_branch(height)?)?;
+        self.publish_view(view, Some(height), false);
+        self.requeue_transactions(recovery, &old_view, height, || self.store.view());
         Ok(())
     }
 
@@ -218,29 +225,35 @@ impl ChainService {
 
     /// Commits `branch` once the pool has disk space for the transactions that it replaces. The caller holds
     /// `commit_lock`, and queues them after a success.
-    fn save_branch(&self, mut branch: Branch) -> Result<Arc<StoreView>, StoreError> {
+    fn save_branch(&self, mut branch: Branch) -> Result<(Arc<StoreView>, Recovery), StoreError> {
         let (old_view, fork_height) = (self.store.view(), branch.fork().header.height);
         let transactions = (fork_height + 1..=old_view.tip_height())
             .flat_map(|height| old_view.read_transactions(height).unwrap_or_default());
         branch.flush_segments()?;
         let mut reservation = None;
-        self.handle.pool().reserve_recovery_space(transactions, |byte_count| {
+        let recovery = self.handle.pool().reserve_recovery_space(transactions, |byte_count| {
             reservation = self.store.reserve_space(byte_count).ok();
             reservation.is_some()
         })?;
-        self.store.commit_branch(branch).inspect_err(|error| {
-            // The next start may find either chain, and discards the transactions that it holds.
-            if matches!(error, StoreError::Io { .. }) {
-                let empty_view = Arc::new(StoreView::from_genesis(old_view.consensus()));
-                self.requeue_transactions(&old_view, fork_height, || empty_view.clone());
-            }
-        })
+        let error = match self.store.commit_branch(branch) {
+            Ok(view) => return Ok((view, recovery)),
+            Err(error) => error,
+        };
+        // The next start may find either chain, and discards the transactions that it holds.
+        if matches!(error, StoreError::Io { .. }) {
+            let empty_view = Arc::new(StoreView::from_genesis(old_view.consensus()));
+            self.requeue_transactions(recovery, &old_view, fork_height, || empty_view.clone());
+        } else {
+            self.handle.pool().cancel_recovery(recovery);
+        }
+        Err(error)
     }
 
     /// Returns the transactions of the readable blocks of `old_view` above `fork_height` to the pool.
     /// It omits those in the chain from `load_view`. During a repair, the published chain can still be `old_view`.
     fn requeue_transactions(
         &self,
+        recovery: Recovery,
         old_view: &StoreView,
         fork_height: u64,
         load_view: impl Fn() -> Arc<dyn ChainView>,
@@ -249,7 +262,7 @@ impl ChainService {
         let transactions = (fork_height + 1..=old_view.tip_height()).flat_map(|height| {
             old_view.read_transactions(height).inspect_err(|_| block_count += 1).unwrap_or_default()
         });
-        self.handle.pool().recover_transactions(transactions, load_view);
+        self.handle.pool().finish_recovery(recovery, transactions, load_view);
         if block_count > 0 {
             tracing::warn!(block_count, "cannot queue the transactions of unreadable replaced blocks");
         }

@@ -83,7 +83,7 @@ struct SharedState {
     progress: ChainProgress,
     seeds: watch::Sender<Vec<PeerAddress>>,
     trusted_tip: Mutex<Option<Hash>>,
-    /// A value of `trusted_tip` that may be from before a restore, until the setting changes.
+    /// A value of `trusted_tip` that may be older than the data directory, until the setting changes.
     ignored_tip: Mutex<Option<Hash>>,
     seed_reports: Mutex<SeedReports>,
     known_tips: Mutex<KnownTips>,
@@ -299,7 +299,7 @@ impl NodeHandle {
     }
 
     /// Lets the node mine on the block with `hash` and vouch for it, although that is old and most known peers do not answer.
-    /// The `hash` that was set at the first start after a restore counts only after a call with another value.
+    /// The `hash` that was set at the first start with a new, copied or restored data directory counts only after a call with another value.
     pub fn set_trusted_tip(&self, hash: Option<Hash>) {
         let mut ignored_tip = self.0.ignored_tip.lock();
         *ignored_tip = ignored_tip.filter(|_| *ignored_tip == hash);

@@ -1,9 +1,6 @@
 //! The rate-limited miner. It mines only while the node is ready or a heavier chain's download has stalled, and its clock is not disputed.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use superblock_chain::{ChainState, ChainView, Hash, Transaction, Work, payload};
@@ -43,7 +40,6 @@ enum Progress {
 }
 
 pub(crate) async fn run_miner(chain: Arc<ChainService>, config: MinerConfig) {
-    chain.handle.pool().is_mined_locally.store(true, Relaxed);
     let (snapshot, directory) = (wait_for_mining_tip(&chain).await, chain.directory.clone());
     let reference_difficulty = run_blocking(move || find_reference_difficulty(snapshot.prover())).await;
     let clock = Arc::new(Mutex::new(run_blocking(move || MiningClock::load(directory)).await));

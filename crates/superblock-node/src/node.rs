@@ -1,11 +1,17 @@
 //! Starts and stops all services of one node.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{
+    io,
+    net::SocketAddr,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use superblock_chain::ChainView;
 use superblock_store::{DataDirectory, DirectoryLock, Store, StoreError};
 use superblock_wire::{FileError, PeerAddress};
-use tokio::{net::TcpListener, sync::mpsc, task::JoinSet};
+use tokio::{net::TcpListener, sync::mpsc, task::JoinSet, time::timeout};
 
 use crate::{
     NodeConfig, NodeEvent, NodeHandle, TipState,
@@ -25,6 +31,9 @@ use crate::{
     server::{ServerMetrics, ServerSockets},
     sync::{SyncContext, maintain_store, record_kept_work, run_downloads},
 };
+
+/// How long a stopping node waits for its jobs before it saves the pool. Its process may be ended before they finish.
+const JOB_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
@@ -107,6 +116,7 @@ impl Node {
             update_restore_marker(&data_directory, &store.view(), &config).map_err(NodeError::Open)?;
         let (chain, inbox) = ChainService::start(store, data_directory.clone(), failure_sender);
         chain.handle.clock().set_offset(config.clock_offset_seconds);
+        chain.handle.pool().is_mined_locally.store(config.miner.is_some(), Relaxed);
         chain.handle.set_draining(config.is_draining);
         chain.handle.ignore_trusted_tip(ignored_tip);
         chain.handle.set_trusted_tip(config.trusted_tip);
@@ -217,11 +227,18 @@ impl Node {
             }
             () = shutdown_signal => None,
         };
-        self.tasks.shutdown().await;
-        let late_failure = self.failures.recv().await;
-        while self.failures.recv().await.is_some() {}
-        // A queued blocking job could wait for a thread.
-        let pool_result = self.pool_file.save_pool(self.handle.pool()).map_err(NodeError::SavePool);
+        let mut wait_for_jobs = pin!(async {
+            self.tasks.shutdown().await;
+            let late_failure = self.failures.recv().await;
+            while self.failures.recv().await.is_some() {}
+            late_failure
+        });
+        // The pool is saved on this thread, because a queued blocking job could wait for one.
+        let (pool_result, late_failure) = match timeout(JOB_TIMEOUT, &mut wait_for_jobs).await {
+            Ok(late_failure) => (self.pool_file.save_pool(self.handle.pool()), late_failure),
+            Err(_) => (self.pool_file.save_pool_early(self.handle.pool()), wait_for_jobs.await),
+        };
+        let pool_result = pool_result.map_err(NodeError::SavePool);
         drop(self.directory_lock);
         if let Some(panic) = panic {
             pool_result.inspect_err(|error| tracing::error!("{error}")).ok();
@@ -247,6 +264,25 @@ mod tests {
     use superblock_wire::NetworkFile;
 
     use super::*;
+
+    #[tokio::test]
+    async fn pool_is_saved_while_a_job_delays_the_stop() {
+        let directory = tempfile::tempdir().unwrap();
+        let network = NetworkFile::new(Consensus::new(Parameters::default()).unwrap());
+        let mut node = Node::start(NodeConfig::new(network, directory.path())).await.unwrap();
+        node.handle().submit_transaction(Transaction(vec![1])).unwrap();
+        // Each job holds a sender of the failures.
+        let (job, failures) = mpsc::channel(1);
+        node.failures = failures;
+        let finish_job = async {
+            while !directory.path().join("pool.transactions").exists() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            drop(job);
+        };
+        let stop = async { tokio::join!(node.shut_down(), finish_job).0 };
+        timeout(12 * JOB_TIMEOUT, stop).await.expect("the node saves its pool").unwrap();
+    }
 
     #[tokio::test]
     async fn pool_is_saved_before_the_panic_of_a_service_resumes() {

@@ -293,7 +293,7 @@ impl AddressBook {
 
 /// Returns whether `address` may be exchanged with the peer at `peer_ip`. A public peer cannot
 /// direct a node to a private or reserved address, and only a peer on this host can direct it to loopback.
-fn is_usable_by(address: SocketAddr, peer_ip: IpAddr) -> bool {
+pub(super) fn is_usable_by(address: SocketAddr, peer_ip: IpAddr) -> bool {
     let ip_address = address.ip().to_canonical();
     let is_public = |ip_address| NetworkGroup::from_ip_address(ip_address).is_some();
     let is_private = match ip_address {

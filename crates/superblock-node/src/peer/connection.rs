@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use superblock_chain::BlockReference;
+use superblock_chain::{BlockReference, Work};
 use superblock_net::transport::ByteCounter;
 use superblock_wire::{PeerAddress, PublicKey, encode};
 use tokio::{
@@ -65,10 +65,14 @@ pub(crate) struct Peer {
     pub relay: RelayState,
     /// The last validated header of its download, once that has shown more work than the stored chain.
     pub proven_tip: Mutex<Option<BlockReference>>,
+    /// Its last answer to [`PeerRequest::ask_pending_work`], or 0.
+    pub pending_work: Mutex<Work>,
     /// The timestamp of the block at which its last download was deferred, or 0.
     pub deferred_timestamp: AtomicU64,
     /// Whether the first request for an outbound peer's time is unanswered.
     pub is_clock_pending: AtomicBool,
+    /// Whether its connection has ended for a missing response, although other messages arrived.
+    pub has_withheld_response: AtomicBool,
     /// Whether it names the chain of a download that has begun.
     pub is_leader: AtomicBool,
     byte_counter: OnceLock<ByteCounter>,
@@ -105,7 +109,9 @@ impl Peer {
             announcement: watch::Sender::new(announcement),
             relay: RelayState::new(),
             proven_tip: Mutex::default(),
+            pending_work: Mutex::default(),
             deferred_timestamp: AtomicU64::new(0),
+            has_withheld_response: AtomicBool::new(false),
             is_leader: AtomicBool::new(false),
             byte_counter: OnceLock::new(),
             latency: Mutex::new(latency),
@@ -346,7 +352,12 @@ impl Exchange<'_> {
                     sleep_aligned(Duration::from_secs(remaining.as_secs())).await
                 }
                 Some(remaining) => sleep(remaining).await,
-                None => return Err(PeerError::Timeout { expected, timeout: self.timeout }),
+                None => {
+                    self.peer
+                        .has_withheld_response
+                        .store(message_wait.0.elapsed() < self.timeout / 2, Relaxed);
+                    return Err(PeerError::Timeout { expected, timeout: self.timeout });
+                }
             }
         }
     }

@@ -1,8 +1,8 @@
 //! The task that opens, accepts and ends peer connections, and announces the node's state.
 
 use std::{
-    collections::HashSet,
-    net::{IpAddr, SocketAddr},
+    collections::{HashMap, HashSet},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -10,7 +10,7 @@ use std::{
 use rand::seq::SliceRandom;
 use superblock_chain::ChainView;
 use superblock_net::transport::{Connection, TransportError};
-use superblock_wire::PeerAddress;
+use superblock_wire::{PeerAddress, PublicKey};
 use tokio::{
     sync::{mpsc, watch},
     task::{AbortHandle, JoinError, JoinSet},
@@ -19,7 +19,7 @@ use tokio::{
 
 use super::{
     LocalFeeds, Peer, PeerError,
-    address_book::{AddressBook, select_largest_group},
+    address_book::{AddressBook, is_usable_by, select_largest_group},
     link::{Link, resolve_targets},
     observe_peer,
     own_key_seeds::{LOCAL_SEED_DIAL_INTERVAL, OwnKeySeeds},
@@ -149,7 +149,11 @@ impl PeerNetwork {
             let peers = self.list_peers();
             let dial_deadline = self.begin_dials(&peers);
             if !self.monitor.is_starting_miner() {
-                self.remembered_peers.update_peers(&peers, Instant::now());
+                let has_name = |key: &PublicKey| {
+                    let mut known_peers = self.selector.book.list_seeds().chain(&self.known_peers);
+                    known_peers.any(|peer| peer.key == *key && peer.to_socket_address().is_none())
+                };
+                self.remembered_peers.update_peers(&peers, has_name, Instant::now());
             }
             self.update_status(&peers);
             drop(peers);
@@ -259,11 +263,34 @@ impl PeerNetwork {
         }
     }
 
+    /// Returns the peers that the node at `receiver` must hear, if it is a miner that knows none. Only a seed learns their
+    /// addresses, and only with discovery.
+    fn list_known_addresses(&self, receiver: &PeerAddress) -> Vec<GossipAddress> {
+        let (book, unknown_socket) = (&self.selector.book, SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)));
+        let peers = book.list_seeds().chain(&self.known_peers);
+        let mut sockets = HashMap::new();
+        for peer in peers.filter(|peer| ![receiver.key, book.own_key].contains(&peer.key)) {
+            let socket = peer.to_socket_address().or_else(|| self.remembered_peers.find_socket(&peer.key));
+            sockets.entry(peer.key).or_insert(socket.unwrap_or(unknown_socket));
+            if sockets.len() > MAXIMUM_ADDRESS_COUNT
+                || !book.is_seed(receiver)
+                || !self.config.is_discovery_enabled
+            {
+                return vec![GossipAddress { key: book.own_key, socket_address: unknown_socket }];
+            }
+        }
+        sockets.into_iter().map(|(key, socket_address)| GossipAddress { key, socket_address }).collect()
+    }
+
     fn open_outbound(&mut self, address: PeerAddress) {
         let genesis_hash = self.context.chain.store.view().consensus().genesis().hash;
         let (endpoint, source_ip) = (Endpoint::Outbound(address.clone()), self.config.source_ip);
         let own_key_seeds = (address.key == self.own_key_seeds.key).then(|| self.own_key_seeds.clone());
-        let addresses = Vec::from_iter(own_key_seeds.as_ref().map(|seeds| seeds.marker));
+        let addresses = match &own_key_seeds {
+            Some(seeds) => vec![seeds.marker],
+            None if self.selector.old_tip_work.is_some() => self.list_known_addresses(&address),
+            None => Vec::new(),
+        };
         let connected_socket = self
             .list_peers()
             .iter()
@@ -488,7 +515,15 @@ impl PeerNetwork {
         if self.config.is_discovery_enabled {
             self.learn_addresses(&hello, socket_address.ip(), address.is_some());
         }
-        self.monitor.record_hello(&hello.announcement);
+        let to_peer = |gossip: &GossipAddress| {
+            is_usable_by(gossip.socket_address, socket_address.ip())
+                .then(|| PeerAddress::new(gossip.key, gossip.socket_address))
+        };
+        if address.is_none()
+            && let Some(peers) = hello.addresses.iter().map(to_peer).collect()
+        {
+            self.monitor.record_hello(&hello.announcement, peers);
+        }
         self.next_peer_id += 1;
         let (peer, driver) =
             Peer::new(self.next_peer_id, socket_address, address, hello.announcement, latency);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{FromInto, serde_as};
 use superblock_chain::{
     BlockReference, ChainView, CompactHeader, Consensus, Hash, MemoryChain, ReadError, StateSummary,
-    Transaction,
+    Transaction, Work,
     payload::{MAXIMUM_PAYLOAD_BYTES, MAXIMUM_TRANSACTION_COUNT},
 };
 use superblock_wire::PublicKey;
@@ -91,6 +91,8 @@ pub struct Hello {
     pub advertised_address: Option<GossipAddress>,
     /// A random sample of the sender's address book. An address with a random key and port 0 is a *marker*, by which
     /// the sender recognizes a dial to itself.
+    ///
+    /// A dialer with an old tip instead names all peers that it knows. An unspecified IP address stands for those that it omits.
     pub addresses: Vec<GossipAddress>,
     /// The sender's tip.
     pub announcement: Announcement,
@@ -264,6 +266,8 @@ pub enum PeerResponse {
     BodyPart(Vec<Transaction>),
     /// The whole range. A sender that cannot read the state answers with [`Self::Headers`].
     SummarizedHeaders(HeaderBatch, Box<StateSummary>),
+    /// The proved work of the heavier chain that the sender is downloading, or 0. It answers [`PeerRequest::ask_pending_work`].
+    PendingWork(Work),
 }
 
 pub(super) fn check_length(name: &'static str, length: usize, limit: usize) -> Result<(), Violation> {
@@ -317,6 +321,12 @@ impl PeerRequest {
     /// not state its time can answer it with no hashes.
     pub const TIME: Self = Self::Hashes(Vec::new());
 
+    /// Returns the request for [`PeerResponse::PendingWork`]. It names a height that no chain has, so that earlier releases answer
+    /// `Unavailable`.
+    pub fn ask_pending_work() -> Self {
+        Self::Hashes(vec![u64::MAX])
+    }
+
     /// Returns its share of [`MAXIMUM_PENDING_WEIGHT`]. A request for headers takes little memory, but weighs as much as
     /// the others for a receiver that has not sent [`POOL_UPDATE_MARKER`].
     pub(crate) fn get_weight(&self, has_marker: bool) -> u32 {
@@ -329,6 +339,7 @@ impl PeerRequest {
             (_, PeerResponse::Unavailable) => true,
             (Self::Hashes(heights), PeerResponse::Hashes(hashes)) => hashes.len() == heights.len(),
             (_, PeerResponse::Time(_)) => *self == Self::TIME,
+            (_, PeerResponse::PendingWork(_)) => *self == Self::ask_pending_work(),
             (Self::Headers(range) | Self::SummarizedHeaders(range), PeerResponse::Headers(batch)) => {
                 range.matches_batch(batch)
             }

@@ -36,6 +36,9 @@ impl Responder {
         if request == PeerRequest::TIME {
             return PeerResponse::Time(self.chain.handle.clock().read_time().as_secs());
         }
+        if request == PeerRequest::ask_pending_work() {
+            return PeerResponse::PendingWork(*self.chain.pending_work.lock());
+        }
         let first_height = match &request {
             PeerRequest::Bodies(blocks) => blocks.first().map(|(height, _)| *height),
             PeerRequest::BodyPart(height, ..) => Some(*height),

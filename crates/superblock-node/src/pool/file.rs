@@ -13,7 +13,7 @@ use super::{
     overflow::{OverflowFiles, split_batches},
     queues::count_entry_bytes,
     ranking::rank_entries,
-    reservation::FileReservation,
+    reservation::{self, FileReservation},
     source::{SHARED_BYTE_LIMIT, TOTAL_BYTE_LIMIT},
 };
 
@@ -23,6 +23,7 @@ const FILE_NAME: &str = "pool.transactions";
 /// start of this release names their network again.
 pub fn prepare_pool_for_downgrade(directory: DataDirectory, genesis_hash: Hash) -> Result<(), FileError> {
     let file = PoolFile::new(directory, genesis_hash);
+    file.keep_reserved_transactions()?;
     let is_own = |name: &str| file.0.read_genesis_hash(name).is_ok_and(|hash| hash == Some(genesis_hash));
     if is_own(journal::FILE_NAME) {
         let mut files = OverflowFiles::open(file.0.clone())?;
@@ -62,6 +63,15 @@ impl PoolFile {
     /// Closes `pool` to new transactions. Replaces the file, or removes it if the pool is empty.
     /// Transactions beyond [`TOTAL_BYTE_LIMIT`] go to overflow files.
     pub fn save_pool(&self, pool: &TransactionPool) -> Result<(), FileError> {
+        self.write_pool(pool, false)
+    }
+
+    /// Like [`Self::save_pool`], but keeps the journal, which an unfinished reorg may still need.
+    pub fn save_pool_early(&self, pool: &TransactionPool) -> Result<(), FileError> {
+        self.write_pool(pool, true)
+    }
+
+    fn write_pool(&self, pool: &TransactionPool, keeps_journal: bool) -> Result<(), FileError> {
         let mut byte_count = 0;
         let (transactions, excess): (Vec<_>, Vec<_>) = pool.change_state(|state| {
             state.is_closed = true;
@@ -74,7 +84,7 @@ impl PoolFile {
         pool.log_evictions();
         let directory = &self.0.directory;
         // An insertion can outlast the node's tasks, and its reservation would change the length of the saved file.
-        let journal = pool.journal.lock().take();
+        let journal = if keeps_journal { None } else { pool.journal.lock().take() };
         let mut reservation =
             pool.reservation.lock().take().unwrap_or_else(|| FileReservation::new(directory.clone()));
         if transactions.is_empty() {
@@ -138,10 +148,25 @@ impl PoolFile {
         Ok(split_batches(transactions).try_for_each(|batch| files.append_file(&batch))?)
     }
 
+    /// Turns the reserved file into an overflow file, if a killed run has written transactions to it.
+    fn keep_reserved_transactions(&self) -> Result<(), FileError> {
+        let name = reservation::FILE_NAME;
+        if !self.0.read_genesis_hash(name).is_ok_and(|hash| hash.is_some()) {
+            return Ok(());
+        }
+        match self.0.load_file(name)?.transactions.len() {
+            0 => Ok(()),
+            transaction_count => {
+                OverflowFiles::open(self.0.clone())?.add_ignored_file(name, transaction_count)
+            }
+        }
+    }
+
     /// Makes `pool` use the data directory, and queues the saved transactions without searching a chain
     /// that may be corrupt. The files remain, in case this run crashes. One of another network becomes one of
     /// that network's overflow files.
     pub fn restore_pool(&self, pool: &TransactionPool) -> Result<(), FileError> {
+        self.keep_reserved_transactions()?;
         let mut files = OverflowFiles::open(self.0.clone())?;
         let mut load_transactions = |name| {
             let mut saved = self.0.load_file(name)?;

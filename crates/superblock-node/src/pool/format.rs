@@ -1,7 +1,7 @@
 //! The format of `pool.transactions` and of the overflow files.
 //!
-//! A file holds [`MAGIC`], its network's genesis hash, the transactions' Merkle root as a checksum, and the transactions.
-//! Further batches of a root and transactions may follow, and then an incomplete one or unused reserved space.
+//! A record holds [`MAGIC`], its network's genesis hash, the transactions' Merkle root as a checksum, and the transactions.
+//! A file has one or more records, and then perhaps an incomplete one or unused reserved space.
 //! Releases before 0.5 wrote only the root and the transactions.
 
 use std::{
@@ -45,6 +45,11 @@ impl PoolDirectory {
 
     pub fn encode_file(&self, transactions: &[Transaction]) -> Vec<u8> {
         [encode(&(MAGIC, self.genesis_hash)), encode_batch(transactions)].concat()
+    }
+
+    /// Returns one record for each of `transactions`, so that damage to one loses no other.
+    pub fn encode_records(&self, transactions: &[Transaction]) -> Vec<u8> {
+        transactions.chunks(1).flat_map(|batch| self.encode_file(batch)).collect()
     }
 
     pub fn write_file(&self, name: &str, transactions: &[Transaction]) -> Result<(), FileError> {
@@ -114,7 +119,7 @@ impl PoolDirectory {
                 return Err(FileError::Read { path, cause });
             }
             Err(error) => Err(error.into()),
-            Ok(bytes) => decode_file(&bytes),
+            Ok(bytes) => decode_file(&bytes, self.genesis_hash),
         };
         Ok(result.unwrap_or_else(|error| {
             let new_name = format!("{}.corrupt", name.rsplit_once('.').map_or(name, |(stem, _)| stem));
@@ -126,7 +131,7 @@ impl PoolDirectory {
     }
 }
 
-pub(super) fn encode_batch(transactions: &[Transaction]) -> Vec<u8> {
+fn encode_batch(transactions: &[Transaction]) -> Vec<u8> {
     encode(&(payload::compute_root(transactions), transactions))
 }
 
@@ -141,26 +146,49 @@ fn check_batch(
     Ok(transactions)
 }
 
-fn decode_file(bytes: &[u8]) -> Result<SavedTransactions, Box<dyn Error>> {
-    let Some(bytes) = bytes.strip_prefix(MAGIC) else {
-        return Ok(SavedTransactions { genesis_hash: None, transactions: check_batch(decode(bytes)?)? });
-    };
-    let ((genesis_hash, batch), mut rest) = postcard::take_from_bytes(bytes)?;
-    let mut transactions = check_batch(batch)?;
-    let mut lost_byte_count = 0;
-    while let Ok((batch, later_bytes)) = postcard::take_from_bytes::<(Hash, Vec<Transaction>)>(rest)
-        && !batch.1.is_empty()
-    {
-        match check_batch(batch) {
-            Ok(batch) => transactions.extend(batch),
-            Err(_) => lost_byte_count += rest.len() - later_bytes.len(),
+/// Returns the network and the transactions of the record at the start of `bytes`, and the bytes after it.
+fn decode_record(bytes: &[u8]) -> Result<(Hash, Vec<Transaction>, &[u8]), Box<dyn Error>> {
+    let ((genesis_hash, batch), rest) =
+        postcard::take_from_bytes(bytes.strip_prefix(MAGIC).ok_or("no header")?)?;
+    Ok((genesis_hash, check_batch(batch)?, rest))
+}
+
+/// Skips damaged records. The file belongs to the network with `own_hash` if any record names that.
+fn decode_file(bytes: &[u8], own_hash: Hash) -> Result<SavedTransactions, Box<dyn Error>> {
+    let mut first_error = None;
+    if !bytes.starts_with(MAGIC) {
+        match decode(bytes).map_err(Into::into).and_then(check_batch) {
+            Ok(transactions) => return Ok(SavedTransactions { genesis_hash: None, transactions }),
+            Err(error) => first_error = Some(error),
         }
-        rest = later_bytes;
     }
-    // Reserved space has only zeros.
-    lost_byte_count += rest.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
+    let (mut saved, mut rest, mut lost_byte_count) = (SavedTransactions::default(), bytes, 0);
+    while !rest.is_empty() {
+        match decode_record(rest) {
+            Ok((genesis_hash, transactions, later_bytes)) => {
+                if saved.genesis_hash.is_none() || genesis_hash == own_hash {
+                    saved.genesis_hash = Some(genesis_hash);
+                }
+                saved.transactions.extend(transactions);
+                rest = later_bytes;
+            }
+            Err(error) => {
+                first_error.get_or_insert(error);
+                let next_index = rest[1..].windows(MAGIC.len()).position(|window| window == MAGIC);
+                let (lost_bytes, later_bytes) =
+                    rest.split_at(next_index.map_or(rest.len(), |index| index + 1));
+                // Reserved space has only zeros.
+                lost_byte_count +=
+                    lost_bytes.iter().rposition(|byte| *byte != 0).map_or(0, |index| index + 1);
+                rest = later_bytes;
+            }
+        }
+    }
+    if let Some(error) = first_error.filter(|_| saved.genesis_hash.is_none()) {
+        return Err(error);
+    }
     if lost_byte_count > 0 {
         tracing::warn!(lost_byte_count, "skipped a damaged or incomplete part of the queued transactions");
     }
-    Ok(SavedTransactions { genesis_hash: Some(genesis_hash), transactions })
+    Ok(saved)
 }

@@ -1,6 +1,6 @@
 //! Keeps the transactions that nobody resends through a crash: the local ones, and those of replaced blocks.
 //!
-//! The file has the [format](super::format) of a saved pool, to which batches are appended. A start discards its mined
+//! The file has the [format](super::format) of a saved pool, with one record for each transaction. A start discards its mined
 //! transactions, and a clean stop replaces it with the saved pool.
 
 use std::{collections::HashSet, fs::File, io, os::unix::fs::FileExt, sync::Arc};
@@ -9,10 +9,8 @@ use superblock_chain::{ChainView, Hash, Transaction};
 use superblock_net::FileAccess;
 
 use super::{
-    Origin, RankClass, SubmitError, TransactionPool,
-    format::{PoolDirectory, encode_batch},
-    overflow::split_batches,
-    source::TOTAL_BYTE_LIMIT,
+    Origin, RankClass, SubmitError, TransactionPool, format::PoolDirectory, overflow::split_batches,
+    queues::count_entry_bytes, source::TOTAL_BYTE_LIMIT,
 };
 
 pub(super) const FILE_NAME: &str = "pool.journal";
@@ -60,7 +58,7 @@ impl Journal {
             let queues = &pool.state.lock().queues;
             self.ids.iter().filter_map(|id| Some((*id, queues.find_transaction(id)?.clone()))).unzip()
         };
-        let bytes = self.directory.encode_file(&transactions);
+        let bytes = [self.directory.encode_file(&[]), self.directory.encode_records(&transactions)].concat();
         let write_file = || {
             let file = directory.recreate_file(TEMPORARY_FILE_NAME, FileAccess::Private.to_mode())?;
             file.write_all_at(&bytes, 0)?;
@@ -94,7 +92,7 @@ impl Journal {
             let id = transaction.compute_id();
             (!self.id_set.contains(&id)).then(|| ids.push(id)).is_some()
         });
-        let bytes = if ids.is_empty() { Vec::new() } else { encode_batch(&transactions) };
+        let bytes = self.directory.encode_records(&transactions);
         let result = file.write_all_at(&bytes, self.length).and_then(|()| {
             // After a failed flush the file's contents are unknown.
             confirm_batch().inspect_err(|_| self.file = None)
@@ -160,17 +158,25 @@ impl TransactionPool {
             .inspect_err(|_| self.journal.lock().iter_mut().for_each(|journal| journal.file = None))
     }
 
-    /// Durably records `transactions`, which [`Self::recover_transactions`] is about to get, unless that would leave too little
-    /// space for commits and `reserved_byte_count` more.
+    /// Durably records `transactions`, which [`Self::recover_transactions`] is about to get. If the journal would leave too little
+    /// space for commits and `reserved_byte_count` more, they go into the pool's reserved space.
     pub(super) fn begin_recovery(&self, transactions: Vec<Transaction>, reserved_byte_count: u64) {
         let mut guard = self.journal.lock();
         let Some(journal) = guard.as_mut().filter(|_| !transactions.is_empty()) else { return };
-        let byte_count: u64 = transactions.iter().map(|transaction| transaction.0.len() as u64).sum();
+        let byte_count: u64 =
+            transactions.iter().map(|transaction| count_entry_bytes(transaction) as u64).sum();
         let required_byte_count = byte_count + reserved_byte_count + COMMIT_RESERVE_BYTES;
         let status = rustix::fs::statvfs(journal.directory.directory.path());
         if status.is_ok_and(|status| {
             status.f_blocks > 0 && status.f_bavail.saturating_mul(status.f_frsize) < required_byte_count
         }) {
+            let mut unsaved =
+                Vec::from_iter(transactions.into_iter().filter(|item| !self.contains(&item.compute_id())));
+            unsaved.extend(self.state.lock().queues.list_unsaved_transactions());
+            let bytes = journal.directory.encode_records(&unsaved);
+            if let Some(Err(error)) = self.reservation.lock().as_mut().map(|file| file.write_bytes(&bytes)) {
+                tracing::warn!(%error, "a crash would lose the transactions of replaced blocks");
+            }
             return;
         }
         let write_result = journal.open_file(self).and_then(|file| {

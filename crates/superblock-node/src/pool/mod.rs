@@ -41,7 +41,7 @@ use self::{
     reservation::FileReservation,
     update_timer::UpdateTimer,
 };
-pub(crate) use self::{file::PoolFile, source::Origin};
+pub(crate) use self::{file::PoolFile, overflow::Recovery, source::Origin};
 pub use self::{
     file::prepare_pool_for_downgrade,
     rank_class::RankClass,
@@ -100,7 +100,7 @@ pub(crate) struct TransactionPool {
     eviction_counter: Counter,
     /// Expires when [`Self::update_announced_ids`] has work.
     pub update_timer: UpdateTimer,
-    /// Set by the node's miner.
+    /// Whether the node mines.
     pub is_mined_locally: AtomicBool,
     transaction_gauge: Gauge,
     byte_gauge: Gauge,
@@ -389,7 +389,6 @@ impl TransactionPool {
             .count()
     }
 
-    #[cfg(test)]
     pub fn contains(&self, id: &Hash) -> bool {
         self.state.lock().queues.find_transaction(id).is_some()
     }

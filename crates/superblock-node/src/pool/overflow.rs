@@ -106,7 +106,7 @@ impl OverflowFiles {
         format_file_name(self.allocate_key(transaction_count))
     }
 
-    /// Renames the file `name`, which has `transaction_count` transactions of another network, to an overflow file.
+    /// Renames the file `name`, which has `transaction_count` transactions, to an overflow file that this queue omits.
     pub fn add_ignored_file(&mut self, name: &str, transaction_count: usize) -> Result<(), FileError> {
         let new_name = self.allocate_name(transaction_count);
         let result = self.directory.directory.rename_file(name, &new_name);
@@ -114,27 +114,45 @@ impl OverflowFiles {
     }
 
     pub fn append_file(&mut self, transactions: &[Transaction]) -> Result<(), String> {
-        if self.keys.len() >= MAXIMUM_FILE_COUNT {
+        let key = self.write_file(transactions, 0)?;
+        self.keys.insert(key);
+        Ok(())
+    }
+
+    /// Writes a file that is not in the queue yet, like `pending_count` others.
+    fn write_file(&mut self, transactions: &[Transaction], pending_count: usize) -> Result<FileKey, String> {
+        if self.keys.len() + pending_count >= MAXIMUM_FILE_COUNT {
             return Err(format!("the limit of {MAXIMUM_FILE_COUNT} overflow files is reached"));
         }
         let key = self.allocate_key(transactions.len());
         self.directory.write_file(&format_file_name(key), transactions).map_err(|error| error.to_string())?;
-        self.keys.insert(key);
-        Ok(())
+        Ok(key)
     }
+}
+
+/// Where the transactions of the blocks that a reorg is about to replace are saved.
+pub(crate) struct Recovery {
+    /// The first ones, which fit the pool, are in the journal.
+    journaled_count: usize,
+    /// The overflow files with the next ones. They are not in the queue yet, because the old chain would confirm them.
+    keys: Vec<FileKey>,
+}
+
+fn sum_transaction_counts(keys: &[FileKey]) -> usize {
+    keys.iter().map(|(_, transaction_count)| transaction_count).sum()
 }
 
 impl TransactionPool {
     /// Reserves the disk space to save the pool with as many of `transactions` as it can hold, and passes
-    /// the size of the others' overflow files to `reserve_overflow_space`. The former then survive a crash.
+    /// the size of the others' overflow files to `reserve_overflow_space`. All then survive a crash.
     pub fn reserve_recovery_space(
         &self,
-        transactions: impl Iterator<Item = Transaction>,
+        transactions: impl Iterator<Item = Transaction> + Clone,
         reserve_overflow_space: impl FnOnce(u64) -> bool,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Recovery, StoreError> {
         let (pool_limit, mut byte_count) = (self.state.lock().queues.count_free_recovered_bytes(), 0);
         let mut pooled_transactions = Vec::new();
-        for transaction in transactions {
+        for transaction in transactions.clone() {
             byte_count += count_entry_bytes(&transaction);
             pooled_transactions.extend((byte_count <= pool_limit).then_some(transaction));
             if byte_count >= pool_limit + MAXIMUM_FILE_COUNT * BATCH_BYTES {
@@ -146,8 +164,25 @@ impl TransactionPool {
             || (self.reserve_disk_space(byte_count.min(pool_limit)).is_ok()
                 && (overflow_byte_count == 0 || reserve_overflow_space(overflow_byte_count)))
         {
+            let mut recovery = Recovery { journaled_count: pooled_transactions.len(), keys: Vec::new() };
             self.begin_recovery(pooled_transactions, overflow_byte_count);
-            return Ok(());
+            let excess = (overflow_byte_count > 0).then(|| transactions.skip(recovery.journaled_count));
+            for batch in split_batches(excess.into_iter().flatten()) {
+                match self
+                    .overflow_files
+                    .lock()
+                    .as_mut()
+                    .map(|files| files.write_file(&batch, recovery.keys.len()))
+                {
+                    Some(Ok(key)) => recovery.keys.push(key),
+                    Some(Err(error)) => {
+                        tracing::warn!(error, "a crash would lose the transactions of replaced blocks");
+                        break;
+                    }
+                    None => break,
+                }
+            }
+            return Ok(recovery);
         }
         Err(StoreError::Io {
             operation: "reserve space for the transactions of replaced blocks in",
@@ -156,46 +191,109 @@ impl TransactionPool {
         })
     }
 
+    /// Ends `recovery`, whose reorg has not happened.
+    pub fn cancel_recovery(&self, recovery: Recovery) {
+        self.remove_files(&recovery.keys);
+        self.end_recovery();
+    }
+
+    fn remove_files(&self, keys: &[FileKey]) {
+        if let Some(files) = self.overflow_files.lock().as_ref() {
+            // The next start loads a file that remains, and discards its confirmed transactions.
+            keys.iter().for_each(|key| drop(files.directory.directory.remove_file(&format_file_name(*key))));
+        }
+    }
+
+    /// Like [`Self::recover_transactions`], for the `transactions` of `recovery`.
+    pub fn finish_recovery(
+        &self,
+        recovery: Recovery,
+        mut transactions: impl Iterator<Item = Transaction>,
+        load_view: impl Fn() -> Arc<dyn ChainView>,
+    ) {
+        self.recover_transactions(transactions.by_ref().take(recovery.journaled_count), &load_view);
+        for keys in recovery.keys.chunks(SEARCH_BATCH_BYTES / BATCH_BYTES) {
+            if self.move_unconfirmed(keys, &load_view).is_some() {
+                self.remove_files(keys);
+            } else {
+                self.overflow_files.lock().iter_mut().for_each(|files| files.keys.extend(keys));
+                self.change_state(|state| state.overflow_transaction_count += sum_transaction_counts(keys));
+            }
+        }
+        let unsaved = transactions.skip(sum_transaction_counts(&recovery.keys));
+        self.spill_transactions(self.queue_unconfirmed(unsaved, load_view));
+    }
+
+    /// Moves the unconfirmed transactions of the files with `keys` to the pool and its journal, or to new files. Returns `None` if
+    /// those files are still needed.
+    fn move_unconfirmed(&self, keys: &[FileKey], load_view: impl Fn() -> Arc<dyn ChainView>) -> Option<()> {
+        let directory = self.overflow_files.lock().as_ref()?.directory.clone();
+        let mut transactions = Vec::new();
+        for key in keys {
+            transactions.extend(directory.load_file(&format_file_name(*key)).ok()?.transactions);
+        }
+        let excess = Vec::from_iter(self.queue_unconfirmed(transactions.iter().cloned(), load_view));
+        if excess.len() == transactions.len() {
+            return None;
+        }
+        transactions.retain(|transaction| self.contains(&transaction.compute_id()));
+        if !transactions.is_empty() {
+            self.begin_recovery(transactions, 0);
+            self.end_recovery();
+        }
+        split_batches(excess.into_iter()).try_for_each(|batch| self.append_overflow_file(&batch)).ok()
+    }
+
     /// Queues the `transactions` that the chain from `load_view` does not hold. If damage prevents the
     /// search, [`Self::remove_confirmed`] must follow the repair.
-    pub fn recover_transactions(
+    pub(super) fn recover_transactions(
         &self,
         transactions: impl IntoIterator<Item = Transaction>,
         load_view: impl Fn() -> Arc<dyn ChainView>,
     ) {
+        self.spill_transactions(self.queue_unconfirmed(transactions.into_iter(), load_view));
+        self.end_recovery();
+    }
+
+    /// Returns the unconfirmed `transactions` for which the pool has no space, and queues the others as it is read.
+    fn queue_unconfirmed(
+        &self,
+        transactions: impl Iterator<Item = Transaction>,
+        load_view: impl Fn() -> Arc<dyn ChainView>,
+    ) -> impl Iterator<Item = Transaction> {
         let (origin, class) = (Origin::Recovered, RankClass::default());
-        let unconfirmed = split_by_size(transactions.into_iter(), SEARCH_BATCH_BYTES).flat_map(|batch| {
+        split_by_size(transactions, SEARCH_BATCH_BYTES).flat_map(move |mut batch| {
             let ids = Vec::from_iter(batch.iter().map(Transaction::compute_id));
             // The insertion repeats a search that has failed.
             let (confirmed_ids, _) = find_confirmed_ids(&*load_view(), &ids);
-            batch.into_iter().zip(ids).filter(move |(_, id)| !confirmed_ids.contains(id)).map(|pair| pair.0)
-        });
-        self.spill_transactions(unconfirmed.filter(|transaction| {
-            let result = match self.insert(transaction.clone(), origin, class, &load_view) {
-                Err(SubmitError::Read(_)) => self.change_state(|state| {
-                    let id = transaction.compute_id();
-                    state.queues.insert(id, transaction.clone(), origin.into(), class).map(|()| id)
-                }),
-                result => result,
-            };
-            matches!(result, Err(SubmitError::PoolFull { .. }))
-        }));
-        self.end_recovery();
+            let mut ids = ids.into_iter();
+            batch.retain(|transaction| {
+                let Some(id) = ids.next().filter(|id| !confirmed_ids.contains(id)) else { return false };
+                let result = match self.insert(transaction.clone(), origin, class, &load_view) {
+                    Err(SubmitError::Read(_)) => self.change_state(|state| {
+                        state.queues.insert(id, transaction.clone(), origin.into(), class).map(|()| id)
+                    }),
+                    result => result,
+                };
+                matches!(result, Err(SubmitError::PoolFull { .. }))
+            });
+            batch
+        })
+    }
+
+    fn append_overflow_file(&self, batch: &[Transaction]) -> Result<(), String> {
+        let mut files = self.overflow_files.lock();
+        files.as_mut().ok_or("the pool has no directory")?.append_file(batch)?;
+        self.change_state(|state| state.overflow_transaction_count += batch.len());
+        Ok(())
     }
 
     /// Writes `transactions` to overflow files, and evicts those that it cannot write.
     pub(super) fn spill_transactions(&self, transactions: impl IntoIterator<Item = Transaction>) {
         for batch in split_batches(transactions.into_iter()) {
-            let mut files = self.overflow_files.lock();
-            match files.as_mut().map_or_else(
-                || Err("the pool has no directory".to_owned()),
-                |files| files.append_file(&batch),
-            ) {
-                Ok(()) => self.change_state(|state| state.overflow_transaction_count += batch.len()),
-                Err(error) => {
-                    self.eviction_counter.inc_by(batch.len() as u64);
-                    tracing::error!(error, transaction_count = batch.len(), "evicted transactions");
-                }
+            if let Err(error) = self.append_overflow_file(&batch) {
+                self.eviction_counter.inc_by(batch.len() as u64);
+                tracing::error!(error, transaction_count = batch.len(), "evicted transactions");
             }
         }
     }
@@ -232,8 +330,7 @@ impl TransactionPool {
         if !directory.is_other_network(&name, saved.genesis_hash) {
             self.begin_recovery(saved.transactions.clone(), 0);
             self.recover_transactions(saved.transactions, load_view);
-            // The next start loads a file that remains, and discards its confirmed transactions.
-            directory.directory.remove_file(&name).ok();
+            self.remove_files(&[key]);
         }
         self.overflow_files.lock().as_mut().map(|files| files.keys.remove(&key));
         self.change_state(|state| state.overflow_transaction_count -= key.1);

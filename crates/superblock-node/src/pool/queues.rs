@@ -164,6 +164,12 @@ impl SourceQueues {
         self.byte_count - self.restored_byte_count
     }
 
+    /// Returns the transactions that are not from [`Self::restore_transaction`].
+    pub fn list_unsaved_transactions(&self) -> Vec<Transaction> {
+        let entries = self.entries.iter().filter(|(key, _)| **key > self.last_restored_key);
+        entries.map(|(_, entry)| entry.transaction.clone()).collect()
+    }
+
     /// Returns whether the transaction with `id` is from [`Self::restore_transaction`].
     pub fn is_restored(&self, id: &Hash) -> bool {
         self.find_key(id).is_some_and(|key| key <= self.last_restored_key)

@@ -9,7 +9,7 @@ use rustix::{
 use superblock_net::FileAccess;
 use superblock_store::DataDirectory;
 
-const FILE_NAME: &str = "pool.reserved";
+pub(super) const FILE_NAME: &str = "pool.reserved";
 /// The unit of allocation, and the margin for concurrent insertions.
 const STEP_BYTES: usize = 512 << 10;
 
@@ -61,6 +61,15 @@ impl FileReservation {
         }
         (self.byte_count, self.has_failed) = (required_byte_count, false);
         Ok(())
+    }
+
+    /// Durably writes `bytes` into the reserved space, where the next start finds them after a crash.
+    pub fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.directory.check_lock()?;
+        let file = self.open_file()?;
+        file.write_all_at(bytes, 0)?;
+        file.sync_data()?;
+        self.directory.flush()
     }
 
     /// Writes `bytes` into the reserved space, which then atomically and durably replaces the file `name`.

@@ -569,13 +569,73 @@ fn recovered_transactions_survive_a_crash_from_before_their_reorg_and_after_thei
 }
 
 #[test]
-#[should_panic(expected = "K11: ")]
 fn replaced_transactions_beyond_the_pool_space_survive_a_crash_during_their_reorg() {
     let directory = TestDirectory::new();
     let transactions = (0..1100).map(|index| create_transaction(index, 16 << 10));
     restart_pool(&directory).pool.reserve_recovery_space(transactions, |_| true).unwrap();
     let transaction_count = restart_pool(&directory).pool.transaction_gauge.get();
-    assert!(transaction_count == 1100, "K11: {transaction_count} of 1100 transactions remain");
+    assert_eq!(transaction_count, 1100);
+}
+
+#[test]
+fn replaced_transactions_that_the_new_chain_lacks_survive_a_crash_after_their_reorg() {
+    let transactions = Vec::from_iter((0..2400).map(|index| create_transaction(index, 16 << 10)));
+    for mined_count in [0, 1200] {
+        let directory = TestDirectory::new();
+        let Fixture { pool, chain, .. } = restart_pool(&directory);
+        let mut chain = MemoryChain::clone(&chain);
+        for payload in transactions[..mined_count].chunks(16) {
+            chain.mine_block(chain.state().tip().header.timestamp + 60, payload.to_vec());
+        }
+        let chain = Arc::new(chain);
+        let recovery = pool.reserve_recovery_space(transactions.iter().cloned(), |_| true).unwrap();
+        pool.finish_recovery(recovery, transactions.iter().cloned(), || chain.clone());
+        let restarted = restart_pool(&directory).pool;
+        restarted.remove_confirmed(&*chain).unwrap();
+        assert_eq!(
+            [pool, restarted].map(|pool| pool.transaction_gauge.get()),
+            [2400 - mined_count as i64; 2]
+        );
+    }
+}
+
+#[test]
+fn replaced_transactions_survive_a_crash_without_space_for_the_journal() {
+    let directory = TestDirectory::new();
+    let (Fixture { pool, chain, .. }, transactions) =
+        (restart_pool(&directory), [0, 1].map(|index| create_transaction(index, 256)));
+    for batch in transactions.chunks(1) {
+        pool.reserve_disk_space(256).unwrap();
+        pool.begin_recovery(batch.to_vec(), u64::MAX / 2);
+        pool.recover_transactions(batch.to_vec(), || chain.clone());
+    }
+    assert!(!directory.path().join("pool.journal").exists());
+    let restarted = restart_pool(&directory).pool;
+    assert!(restarted.load_overflow_file(|| chain.clone()));
+    assert!(transactions.iter().all(|transaction| restarted.contains(&transaction.compute_id())));
+}
+
+#[test]
+fn any_flipped_bit_of_the_journal_loses_at_most_one_transaction() {
+    let directory = TestDirectory::new();
+    // The second run writes the first one's transactions again.
+    for indexes in [0..3, 3..5] {
+        let Fixture { pool, chain, .. } = restart_pool(&directory);
+        for index in indexes {
+            pool.insert_durably(create_transaction(index, 130), || chain.clone()).unwrap();
+        }
+    }
+    let (pool_directory, bytes) =
+        (directory.to_pool_directory(), std::fs::read(directory.path().join("pool.journal")).unwrap());
+    for bit_index in 0..8 * bytes.len() {
+        let mut bytes = bytes.clone();
+        bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+        let saved = pool_directory.decode_or_rename_file("pool.journal", Ok(bytes)).unwrap();
+        assert!(
+            saved.transactions.len() >= 4 && saved.genesis_hash == Some(directory.genesis_hash),
+            "bit {bit_index}"
+        );
+    }
 }
 
 #[test]

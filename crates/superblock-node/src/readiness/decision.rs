@@ -4,12 +4,13 @@
 //! work only if enough other evidence agrees. A node is ready when all of these hold:
 //!
 //! 1. **No distant chain is proved.** That ends the readiness of a ready node too, whichever peer has proved it.
+//!    A miner that no outbound peer supports also waits while a listed peer reports the download of such a chain.
 //! 2. **Each claim of more work has had its wait** of [`CLAIM_TIMEOUT`], which only new blocks restart. All keys but the seeds'
 //!    and the listed ones share one wait, since keys cost nothing. An inbound peer has no key, and delays only a miner with an old tip.
 //! 3. **An outbound peer confirms the tip**, unless the node has no seeds:
 //!    - at once, if that peer is `Ready`, and there is a quorum, or 3 such seeds, or a recent tip;
 //!    - after [`SETTLED_DELAY`], if it is `Settled`, as after a simultaneous start, and a quorum does not outvote it;
-//!    - otherwise after `minority_timeout`.
+//!    - otherwise after `minority_timeout`, or at once if the operator trusts the tip.
 //! 4. **With an old tip, it has [heard the peers that it knows](super::known_peers).** A miner also gives the peers that know it
 //!    [`LISTENING_DURATION`] to connect.
 //!
@@ -127,6 +128,8 @@ pub(super) struct PeerObservation {
     pub status: SyncStatus,
     /// Whether its chain continues with a block from the future.
     pub is_deferred: bool,
+    /// The work of the distant chain that it says it downloads, or 0. Only a miner asks.
+    pub pending_work: Work,
 }
 
 /// The node's current state.
@@ -166,6 +169,14 @@ impl Observation {
 
     pub fn count_ready_supporters(&self, kind: PeerKind) -> usize {
         self.list_supporters(kind).filter(|peer| peer.status == SyncStatus::Ready).count()
+    }
+
+    /// Returns the most work above the tip that a listed peer downloads. That is unproved, so one supporter overrules it.
+    fn find_pending_work(&self) -> Option<Work> {
+        let peers = self.list_peers(PeerKind::Listed).filter(|peer| peer.status == SyncStatus::Behind);
+        peers.map(|peer| peer.pending_work).max().filter(|work| {
+            *work > self.tip.block.work && self.list_supporters(PeerKind::Discovered).next().is_none()
+        })
     }
 
     /// A peer that is catching up has not said yet how much work it knows of.
@@ -230,11 +241,13 @@ impl ReadinessDecision {
         }
         self.heavier_chains.list_deadlines().for_each(|deadline| timer.schedule_update(deadline));
         let proven_work = self.heavier_chains.list_chains(now).map(|chain| chain.tip.work).max();
+        let pending_work = state.find_pending_work();
         if state.is_ready {
             self.has_been_ready = true;
             self.conditions = Conditions::default();
             self.heavier_chains.reset_progress();
-            let stage = proven_work.map(|proven_work| Stage::CatchingUp { tip_work, proven_work });
+            let stage = (proven_work.map(|proven_work| Stage::CatchingUp { tip_work, proven_work }))
+                .or(pending_work.map(|claimed_work| Stage::AwaitingProof { tip_work, claimed_work }));
             return stage.or_else(|| self.known_peers.find_stage(rules, state, timer));
         }
         let connected_since = *self.conditions.connected_since.get_or_insert(now);
@@ -249,6 +262,7 @@ impl ReadinessDecision {
             .iter()
             .filter(|peer| !timer.has_passed(self.get_claim_deadline(peer, now)))
             .map(|peer| peer.claimed_work)
+            .chain(pending_work)
             .max();
         let stage =
             (proven_work.max(state.kept_work).map(|proven_work| Stage::CatchingUp { tip_work, proven_work }))
@@ -261,7 +275,7 @@ impl ReadinessDecision {
             (self.conditions.supported_since, self.conditions.quorum_since) = (None, None);
             return stage;
         }
-        let support_stage = self.check_support(rules, state, timer);
+        let support_stage = self.check_support(rules, state, timer).filter(|_| !state.is_tip_trusted);
         self.known_peers.find_stage(rules, state, timer).or(support_stage)
     }
 
@@ -274,13 +288,19 @@ impl ReadinessDecision {
         }
     }
 
+    /// Returns the proved work of the heaviest distant chain, unless its download has stopped advancing.
+    pub fn find_advancing_work(&self, now: Instant) -> Option<Work> {
+        let chains = &self.heavier_chains;
+        let has_stalled = chains.advance_time.is_some_and(|time| now >= time + MINING_DELAY);
+        chains.list_chains(now).map(|chain| chain.tip.work).max().filter(|_| !has_stalled)
+    }
+
     /// Returns whether a node that a distant chain keeps unready may mine on its own tip, which an outbound peer must share.
     /// That chain may have stable blocks, so the miner competes with it only once its download has stopped advancing.
     pub fn permits_mining(&mut self, rules: &ReadinessRules, state: &Observation, timer: &mut Timer) -> bool {
-        let (chains, now) = (&self.heavier_chains, timer.now);
-        chains.advance_time.is_some_and(|time| now >= time + MINING_DELAY)
-            && chains.list_chains(now).next().is_some()
-            && state.kept_work.is_none()
+        self.heavier_chains.list_chains(timer.now).next().is_some()
+            && self.find_advancing_work(timer.now).is_none()
+            && state.kept_work.or(state.find_pending_work()).is_none()
             && state.list_peers(PeerKind::Discovered).any(|peer| peer.claimed_work <= state.tip.block.work)
             && self.known_peers.find_stage(rules, state, timer).is_none()
     }

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | a miner with a restored directory | every voter, because any of them may have its tip from this miner |
 //! | another miner | over half of the voters, itself included if it is listed |
-//! | any miner without voters | the blocks of a peer that was ready with more work when it connected |
+//! | any miner without voters | the blocks of a *witness*, a peer that was ready with more work when it dialed, and every peer that a witness knows |
 //! | a node that does not mine | over half of the voters, or a ready listed peer, or two ready peers instead of remembered voters |
 //!
 //! From then on a miner waits `minority_timeout` for the other voters, and a restored one for all known peers. Otherwise one pass
@@ -69,6 +69,8 @@ pub(super) struct KnownPeers {
     voter_count: usize,
     has_own_vote: bool,
     has_remembered_voters: bool,
+    /// Whether the voters are those of witnesses.
+    has_witness_voters: bool,
     /// Whether the data directory is from a backup, and has had no recent tip since.
     pub is_restored: bool,
     answers: Answers,
@@ -103,6 +105,7 @@ impl KnownPeers {
         self.keys = draw_keys(true).chain(draw_keys(false)).collect();
         self.addresses = addresses.into_iter().filter(|peer| self.keys.contains_key(&peer.key)).collect();
         (self.voter_count, self.has_remembered_voters) = (voters.len().min(limit), voter_index == 2);
+        self.has_witness_voters = false;
         self.answers = Answers { is_complete: self.answers.is_complete, ..Answers::default() };
     }
 
@@ -128,12 +131,28 @@ impl KnownPeers {
         }
     }
 
-    /// Records the first announcement of a connection, while the tip has `tip_work`.
-    pub fn record_hello(&mut self, claimed_work: Work, status: SyncStatus, tip_work: Work) {
-        if status == SyncStatus::Ready && claimed_work > tip_work {
-            let witnessed_work = self.answers.witnessed_work.get_or_insert(claimed_work);
-            *witnessed_work = claimed_work.min(*witnessed_work);
+    /// Records the first announcement of a miner's inbound peer, which knows `peers`, while the tip has `tip_work`.
+    pub fn record_hello(
+        &mut self,
+        claimed_work: Work,
+        status: SyncStatus,
+        mut peers: Vec<PeerAddress>,
+        tip_work: Work,
+    ) {
+        peers.retain(|peer| !self.addresses.contains(peer));
+        if status != SyncStatus::Ready
+            || claimed_work <= tip_work
+            || (self.voter_count > 0 && !self.has_witness_voters)
+            || self.answers.is_complete
+            || self.addresses.len() + peers.len() > ROUND_SIZE
+        {
+            return;
         }
+        let witnessed_work = self.answers.witnessed_work.get_or_insert(claimed_work);
+        *witnessed_work = claimed_work.min(*witnessed_work);
+        self.keys.extend(peers.iter().map(|peer| (peer.key, true)));
+        self.addresses.extend(peers);
+        (self.voter_count, self.has_witness_voters) = (self.keys.len(), true);
     }
 
     pub fn finish_round(&mut self, now: Instant) {
@@ -209,7 +228,7 @@ impl KnownPeers {
     }
 
     fn count_required_voters(&self, rules: &ReadinessRules) -> usize {
-        match rules.is_miner && self.is_restored {
+        match rules.is_miner && (self.is_restored || self.has_witness_voters) {
             true => self.voter_count,
             false => (self.voter_count + 2 - usize::from(self.has_own_vote)) / 2,
         }
@@ -238,8 +257,10 @@ impl KnownPeers {
         timer: &mut Timer,
     ) -> bool {
         let Answers { heard_voter_count, has_finished_pass, witnessed_work, .. } = self.answers;
-        if self.voter_count == 0 {
-            return state.is_tip_recent || witnessed_work.is_some_and(|work| work <= state.tip.block.work);
+        if self.voter_count == 0 || self.has_witness_voters {
+            return state.is_tip_recent
+                || (witnessed_work.is_some_and(|work| work <= state.tip.block.work)
+                    && self.has_heard_all_peers());
         }
         self.has_awaited_minority(heard_voter_count >= self.count_required_voters(rules), rules, timer)
             || self.has_heard_all_peers()

@@ -104,10 +104,18 @@ impl ReadinessMonitor {
         self.polls.remembered_peers = peers.to_vec();
     }
 
-    /// Records the first announcement of a connection, before any download from it.
-    pub fn record_hello(&mut self, announcement: &Announcement) {
-        let tip_work = self.context.chain.handle.load_snapshot().tip().work;
-        self.decision.known_peers.record_hello(announcement.tip.work, announcement.status, tip_work);
+    /// Records the first announcement of an inbound peer that knows `peers`, before any download from it.
+    pub fn record_hello(&mut self, announcement: &Announcement, mut peers: Vec<PeerAddress>) {
+        if self.rules.is_miner {
+            let tip_work = self.context.chain.handle.load_snapshot().tip().work;
+            peers.retain(|peer| peer.key != self.own_key);
+            self.decision.known_peers.record_hello(
+                announcement.tip.work,
+                announcement.status,
+                peers,
+                tip_work,
+            );
+        }
     }
 
     /// Returns whether the node is a miner that has not been ready yet. Its new peers may have their tip from it.
@@ -158,7 +166,12 @@ impl ReadinessMonitor {
         }
         self.record_polls(&snapshot, now);
         let observed_peers = Vec::from_iter(peers.iter().map(|peer| {
-            self.observe_peer(peer.get_key(), &peer.announcement.borrow(), self.context.is_deferred(peer))
+            let observed = self.observe_peer(
+                peer.get_key(),
+                &peer.announcement.borrow(),
+                self.context.is_deferred(peer),
+            );
+            PeerObservation { pending_work: *peer.pending_work.lock(), ..observed }
         }));
         let clock_status = self.clock_checks.run_checks(&snapshot, peers);
         self.check_tip_work(&snapshot);
@@ -192,6 +205,7 @@ impl ReadinessMonitor {
                 }
             });
         }
+        *chain.pending_work.lock() = self.decision.find_advancing_work(now).unwrap_or(0);
         let mining_tip =
             self.decision.permits_mining(&self.rules, &state, &mut self.timer).then(|| snapshot.tip());
         if self.polls.is_round_finished() {
@@ -315,6 +329,7 @@ impl ReadinessMonitor {
             claimed_work: announcement.tip.work,
             status: announcement.status,
             is_deferred,
+            pending_work: 0,
         }
     }
 

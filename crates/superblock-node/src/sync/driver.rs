@@ -123,8 +123,9 @@ impl Driver {
                 });
             }
             Event::Disconnected(peer_id) => {
-                self.table.record_disconnection(peer_id);
-                self.peers.remove(&peer_id);
+                if let Some(peer) = self.peers.remove(&peer_id) {
+                    self.table.record_disconnection(peer_id, peer.has_withheld_response.load(Relaxed));
+                }
             }
             Event::RepairRequested(plan, sender) => {
                 drop(self.repairs.insert(self.table.begin_repair(*plan), sender))
@@ -134,7 +135,7 @@ impl Driver {
                     self.table.record_bytes(peer.id, peer.count_received_bytes());
                     // That is no refusal, which would end the download before `Event::Disconnected` arrives.
                     if matches!(response, PeerResponse::Unavailable) && peer.is_closed() {
-                        self.table.record_disconnection(peer.id);
+                        self.table.record_disconnection(peer.id, peer.has_withheld_response.load(Relaxed));
                     }
                 }
                 self.table.record_response(tag, response);

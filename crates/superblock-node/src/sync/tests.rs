@@ -364,7 +364,6 @@ async fn download_of_a_fork_continues_after_each_outage_of_the_link() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "N60: ")]
 async fn download_of_a_fork_from_inbound_peers_continues_after_each_outage() {
     check_download_across_outages(false).await;
 }
@@ -381,7 +380,7 @@ async fn check_download_across_outages(is_outbound: bool) {
         peers.iter().for_each(|peer| peer.close(PeerError::Evicted));
         sleep(Duration::from_secs(60)).await;
     }
-    assert_eq!(node.get_tip(), chain.state().tip().to_reference(), "N60: each outage restarts the download");
+    assert_eq!(node.get_tip(), chain.state().tip().to_reference(), "each outage restarts the download");
     assert_byte_ratio(&node, 60 * FULL, 1.25);
 }
 

@@ -2,7 +2,7 @@
 
 use std::{net::Ipv6Addr, time::Duration};
 
-use superblock_chain::MemoryChain;
+use superblock_chain::{ChainView, MemoryChain};
 use superblock_node::{MinerConfig, NodeConfig, Problem, RESTORE_MARKER_NAME};
 use superblock_wire::PeerAddress;
 use tokio::time::sleep;
@@ -93,11 +93,10 @@ fn create_listed_miner(chain: &MemoryChain, peers: &[&PeerAddress]) -> NodeSetup
 #[tokio::test]
 async fn miner_that_has_lost_its_chain_does_not_vote_for_the_tip_of_a_lagging_peer() {
     let (old_chain, chain) = create_chains();
-    for keeps_other_files in [true, false] {
-        let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, TestNode::start(&chain, &[]).await);
+    for (host_index, keeps_other_files) in [(6, true), (7, false)] {
+        let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, host_index).await);
         let mut setup = create_listed_miner(&chain, &[old_peer.address(), peer.address()]);
-        peer.stop().await;
-        let miner_config = setup.config.miner.take();
+        let (peer_setup, miner_config) = (peer.stop().await, setup.config.miner.take());
         // The node loses its chain as a follower, or its whole disk as a miner.
         let mut setup = setup.start().await.stop().await;
         for (path, _) in list_files(&setup.config.data_directory) {
@@ -111,6 +110,82 @@ async fn miner_that_has_lost_its_chain_does_not_vote_for_the_tip_of_a_lagging_pe
         let miner = node.stop().await.change_config(enable_mining).start().await;
         assert_awaits_peers(&miner).await;
         assert_eq!(miner.get_tip(), get_tip(&old_chain));
+        let _peer = peer_setup.start().await;
+        assert_keeps_new_blocks(&miner).await;
+    }
+}
+
+#[tokio::test]
+async fn miner_in_a_copy_of_its_directory_needs_every_voter() {
+    let (old_chain, chain) = create_chains();
+    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 8).await);
+    let mut setup = create_listed_miner(&old_chain, &[old_peer.address(), peer.address()]);
+    let (peer_setup, copy) = (peer.stop().await, tempfile::tempdir().unwrap());
+    setup.config.miner = None;
+    let mut setup = setup.start().await.stop().await;
+    // Creation times have the resolution of the kernel's tick.
+    sleep(Duration::from_millis(20)).await;
+    for (path, _) in list_files(&setup.config.data_directory) {
+        std::fs::copy(&path, copy.path().join(path.file_name().unwrap())).unwrap();
+    }
+    (setup.config.data_directory, setup.config.trusted_tip) =
+        (copy.path().into(), Some(get_tip(&old_chain).hash));
+    let miner = setup.change_config(enable_mining).start().await;
+    assert_awaits_peers(&miner).await;
+    let _peer = peer_setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
+}
+
+/// A new network's miner has the same inputs, and must start beside one dead node.
+#[tokio::test]
+#[should_panic(expected = "N49: ")]
+async fn miner_that_is_installed_again_from_the_history_awaits_the_peer_that_has_its_blocks() {
+    let (old_chain, chain) = create_chains();
+    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, TestNode::start(&chain, &[]).await);
+    let setup = create_listed_miner(&old_chain, &[old_peer.address(), peer.address()]);
+    peer.stop().await;
+    let miner = setup.start().await;
+    let has_mined = miner.node.handle().wait_for_snapshot(|snapshot| snapshot.tip() != get_tip(&old_chain));
+    assert!(
+        tokio::time::timeout(TIMEOUT, has_mined).await.is_err(),
+        "N49: the miner has extended the old tip"
+    );
+}
+
+#[tokio::test]
+async fn miner_that_knows_no_peer_awaits_the_peers_of_a_ready_follower_that_lags() {
+    let (old_chain, chain) = create_chains();
+    let lagging_chain = mine_branch(&chain, 101, 0, BLOCK_INTERVAL, "");
+    let (miner, peer) = (start_peer(&old_chain, 9).await, start_peer(&chain, 10).await);
+    let seeds = vec![miner.address().clone(), peer.address().clone()];
+    let (miner_setup, peer_setup) = (miner.stop().await, peer.stop().await);
+    let other_follower = TestNode::start(&lagging_chain, &[]).await;
+    let follower = TestNode::start(&lagging_chain, &[other_follower.address()]).await;
+    follower.wait_for_chain(&lagging_chain).await;
+    let miner = miner_setup.change_config(enable_mining).start().await;
+    follower.node.handle().replace_seeds([seeds, vec![other_follower.address().clone()]].concat());
+    wait_until("the miner has the follower's blocks", || miner.get_tip().height > 100).await;
+    assert_awaits_peers(&miner).await;
+    let _peer = peer_setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
+    assert!(miner.get_tip().work > get_tip(&chain).work);
+}
+
+#[tokio::test]
+async fn trusted_tip_counts_only_if_it_was_set_after_the_first_start_with_the_directory() {
+    let (old_chain, _) = create_chains();
+    let tip_hash = get_tip(&old_chain).hash;
+    for first_hash in [tip_hash, old_chain.consensus().genesis().hash] {
+        let mut setup = NodeSetup::new(&old_chain, &[]).change_config(enable_mining);
+        setup.config.trusted_tip = Some(first_hash);
+        let miner = setup.start().await;
+        assert_awaits_peers(&miner).await;
+        let miner =
+            miner.stop().await.change_config(|config| config.trusted_tip = Some(tip_hash)).start().await;
+        match first_hash == tip_hash {
+            true => assert_awaits_peers(&miner).await,
+            false => wait_until("the miner has mined", || miner.get_tip() != get_tip(&old_chain)).await,
+        }
     }
 }
 

@@ -95,10 +95,8 @@ async fn orphaned_transaction_is_mined_again() {
 #[tokio::test]
 async fn miner_fills_a_timestamp_gap_with_valid_blocks() {
     let (chain, start_time) = (create_chain(10, 3000), get_unix_time());
-    let setup = NodeSetup::new(&chain, &[]).change_config(|config| {
-        (config.miner, config.trusted_tip) = (FAST_MINER, Some(get_tip(&chain).hash));
-    });
-    let miner = setup.start().await;
+    let miner = NodeSetup::new(&chain, &[]).change_config(|config| config.miner = FAST_MINER).start().await;
+    miner.node.handle().set_trusted_tip(Some(get_tip(&chain).hash));
     let validator = TestNode::start(&chain, &[miner.address()]).await;
     let read_timestamp =
         || validator.node.handle().load_snapshot().view().read_tip().unwrap().header.timestamp;
@@ -115,9 +113,9 @@ async fn miner_keeps_its_hash_rate_after_an_outage() {
     let difficulty = get_tip(&chain).work - chain.read_record(99).unwrap().header.work;
     let setup = NodeSetup::new(&chain, &[]).change_config(|config| {
         config.miner = Some(MinerConfig { block_interval: None });
-        config.trusted_tip = Some(get_tip(&chain).hash);
     });
     let miner = setup.start().await;
+    miner.node.handle().set_trusted_tip(Some(get_tip(&chain).hash));
     let read_header = || miner.node.handle().load_snapshot().view().read_tip().unwrap().header;
     wait_until("the tip is current", || read_header().timestamp >= start_time).await;
     // The outage divides the difficulty by 8, so one block in each interval would need twice the timeout.

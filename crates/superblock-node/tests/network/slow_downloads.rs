@@ -230,6 +230,41 @@ async fn ready_miner_names_a_deep_fork_and_mines_nothing_during_its_download_and
 }
 
 #[tokio::test]
+async fn miner_mines_nothing_while_its_only_peer_downloads_a_heavier_fork() {
+    let trunk = create_chain(100, 50);
+    let (old_chain, chain) = (extend_chain(&trunk, 50), mine_branch(&trunk, 100, 3000, 1, "fork"));
+    let setup =
+        NodeSetup::new(&old_chain, &[]).change_config(|config| config.peers.is_discovery_enabled = false);
+    let peer = setup.start().await;
+    let setup = NodeSetup::new(&old_chain, &[peer.address()]).change_config(|config| {
+        config.miner = Some(MinerConfig { block_interval: Some(Duration::from_millis(200)) });
+    });
+    let miner = setup.start().await;
+    let count_mined_blocks = || miner.node.handle().metrics().mined_block_count.get();
+    wait_until("the miner mines", || count_mined_blocks() > 0).await;
+    // A drain, too, makes the peer announce that it is behind.
+    peer.node.handle().set_draining(true);
+    let block_count = count_mined_blocks();
+    wait_until("the miner continues", || count_mined_blocks() > block_count + 10).await;
+    peer.node.handle().set_draining(false);
+
+    let source = ScriptedPeer::new(&chain).filter_responses(|request, response| {
+        (!matches!(request, PeerRequest::Bodies(_))).then_some(response)
+    });
+    source.start_session(peer.address()).await;
+    wait_until("the miner is unready", || !miner.is_ready()).await;
+    let block_count = count_mined_blocks();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(count_mined_blocks() <= block_count + 1, "the miner has started a new block");
+    peer.submit_chain(&chain).await;
+    let transaction = build_transaction("fork", 101);
+    wait_until("the miner is ready on the fork", || {
+        miner.find_transaction(&transaction).is_some() && miner.is_ready()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn ready_node_becomes_unready_although_the_first_bodies_of_a_fork_end_near_its_tip() {
     let trunk = create_chain(100, 210);
     let old_chain = extend_chain(&trunk, 200);

@@ -27,7 +27,7 @@ const PROOF_SECONDS: u64 = PROOF_TIMEOUT.as_secs();
 
 fn create_peer(kind: PeerKind, index: u8, claimed_work: Work, status: SyncStatus) -> PeerObservation {
     let listed_key = (kind >= PeerKind::Listed).then_some(PublicKey([index; 32]));
-    PeerObservation { kind, listed_key, claimed_work, status, is_deferred: false }
+    PeerObservation { kind, listed_key, claimed_work, status, is_deferred: false, pending_work: 0 }
 }
 
 fn create_seed(index: u8, claimed_work: Work, status: SyncStatus) -> PeerObservation {
@@ -112,6 +112,14 @@ impl Simulation {
         let mut node = Self::new(&create_quorum(SyncStatus::Ready));
         node.state.peers.push(create_peer(kind, 3, CLAIMED_WORK, SyncStatus::Ready));
         node.state.is_ready = is_ready;
+        node
+    }
+
+    /// A ready miner has a peer of `kind` that downloads `pending_work`, and a seed with `other_status`.
+    fn with_downloading_peer(kind: PeerKind, pending_work: Work, other_status: SyncStatus) -> Self {
+        let peer = PeerObservation { pending_work, ..create_peer(kind, 1, TIP_WORK, SyncStatus::Behind) };
+        let mut node = Self::new(&[peer, create_seed(2, TIP_WORK, other_status)]);
+        (node.rules.is_miner, node.state.is_ready, node.state.is_tip_recent) = (true, true, true);
         node
     }
 
@@ -265,14 +273,48 @@ fn unproved_heavier_fork_ends_readiness() {
 
 /// Both peers download a heavier fork, which they cannot announce before they have stored it.
 #[test]
-#[should_panic(expected = "N50: ")]
 fn miner_stops_while_all_its_peers_catch_up_with_another_chain() {
-    let mut node = Simulation::new(&create_quorum(SyncStatus::Behind));
-    (node.rules.is_miner, node.state.is_ready, node.state.is_tip_recent) = (true, true, true);
+    for (kind, pending_work, expected_seconds) in [
+        (PeerKind::Seed, CLAIMED_WORK, 3600),
+        (PeerKind::Seed, TIP_WORK, 0),
+        (PeerKind::Discovered, CLAIMED_WORK, 0),
+    ] {
+        let mut node = Simulation::with_downloading_peer(kind, pending_work, SyncStatus::Behind);
+        assert_seconds(node.list_unready_seconds(|_, _| None), 0..expected_seconds);
+    }
+}
+
+/// The first peer may lie, and must not stop the miner. Here it is honest, and cannot forward its proof.
+#[test]
+#[should_panic(expected = "N50: ")]
+fn miner_stops_while_one_peer_catches_up_with_another_chain_and_one_supports_its_tip() {
+    let mut node = Simulation::with_downloading_peer(PeerKind::Seed, CLAIMED_WORK, SyncStatus::Ready);
     assert!(
         node.step(None).is_some(),
-        "N50: the miner is ready, and can overtake the chain that its peers download"
+        "N50: the miner is ready, and can overtake the chain that its peer downloads"
     );
+}
+
+#[test]
+fn trusted_tip_needs_no_supporter() {
+    let mut node = Simulation::new(&create_quorum(SyncStatus::Behind));
+    (node.rules.is_miner, node.state.is_tip_trusted) = (true, true);
+    assert_eq!(node.find_ready_second(), Some(LISTENING_SECONDS));
+}
+
+#[test]
+fn miner_without_known_peers_needs_every_peer_that_its_witness_knows() {
+    for (heard_count, expected) in [(3, None), (4, Some(LISTENING_SECONDS))] {
+        let mut node = Simulation::with_known_peers(0, true, true);
+        node.decision.known_peers.record_hello(
+            TIP_WORK,
+            SyncStatus::Ready,
+            create_addresses(0..4),
+            TIP_WORK - 1,
+        );
+        node.start_peers(0..heard_count, TIP_WORK, SyncStatus::Ready);
+        assert_eq!(node.find_ready_second(), expected);
+    }
 }
 
 #[test]
@@ -509,7 +551,7 @@ fn miner_with_an_old_tip_and_no_known_peer_needs_the_blocks_of_a_peer_that_was_r
     ] {
         let mut node = Simulation::with_known_peers(0, true, true);
         node.decision.known_peers.is_restored = is_restored;
-        node.decision.known_peers.record_hello(claimed_work, status, TIP_WORK);
+        node.decision.known_peers.record_hello(claimed_work, status, Vec::new(), TIP_WORK);
         node.state.tip.block = create_block(TIP_WORK + 36);
         assert_eq!(node.find_ready_second(), expected, "{claimed_work}, {status:?}, {is_restored}");
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_chain::{BlockRecord, BlockReference, ChainState, ChainView, Hash};
+use superblock_chain::{BlockRecord, BlockReference, ChainState, ChainView, Hash, Work};
 use superblock_store::Block;
 use tokio::time::Instant;
 
@@ -58,7 +58,7 @@ pub(super) struct Download {
     is_writing: bool,
     /// The stored block that the staged ones follow, and the last of those.
     pub base: BlockReference,
-    staged_tip: BlockReference,
+    pub staged_tip: BlockReference,
     pub staged_byte_count: u64,
     pub commit_time: Instant,
     /// A validated block that replaces a stable one.
@@ -66,8 +66,11 @@ pub(super) struct Download {
     /// The first validated block that is not stored.
     first_new_block: Option<BlockReference>,
     pub deferral: Option<Deferral>,
-    /// When it ends unless a source joins, after its last outbound one was lost.
+    /// When it ends unless a source joins, after one was lost.
     pub suspension_deadline: Option<Instant>,
+    /// The work of `staged_tip` when that was set.
+    pub suspended_work: Work,
+    pub has_lost_outbound_source: bool,
     /// Whether only the commit of the staged blocks remains.
     pub is_ending: bool,
     pub has_store_error: bool,
@@ -116,6 +119,8 @@ impl Download {
             first_new_block: None,
             deferral: None,
             suspension_deadline: None,
+            suspended_work: base.work,
+            has_lost_outbound_source: false,
             is_ending: false,
             has_store_error: false,
         }

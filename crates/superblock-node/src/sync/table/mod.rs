@@ -275,20 +275,34 @@ impl Table {
         self.context.peers.entry(peer_id).and_modify(|peer| peer.has_marker = true);
     }
 
-    pub fn record_disconnection(&mut self, peer_id: PeerId) {
-        let peer = self.context.peers.get(&peer_id);
-        let download_id = peer.filter(|peer| peer.is_outbound).and_then(|peer| peer.download_id);
+    /// `has_withheld_response` means that the link still worked.
+    pub fn record_disconnection(&mut self, peer_id: PeerId, has_withheld_response: bool) {
+        let Some(&PeerState { is_outbound, download_id, .. }) = self.context.peers.get(&peer_id) else {
+            return;
+        };
         self.remove_peer(peer_id);
         if let Some(download) = download_id.and_then(|id| self.downloads.get_mut(&id))
             && !download.sources.has_outbound_member(&self.context.peers)
             && download.has_uncommittable_progress(&self.context)
+            // An inbound peer costs nothing, so it must have proved more work, and have sent new blocks.
+            && (is_outbound
+                || (!has_withheld_response
+                    && download.headers.validated_tip.work > self.context.stored_work
+                    && download.staged_tip.work > download.suspended_work))
         {
+            download.suspended_work = download.staged_tip.work;
+            download.has_lost_outbound_source |= is_outbound;
             download.suspension_deadline = Some(self.context.now + SUSPENSION_TIMEOUT);
-            // Each holds memory and disk space, so only the one with the most blocks waits.
+            // Each holds memory and disk space, so only one waits: that with the most blocks, of outbound peers first.
             let mut suspended =
                 Vec::from_iter(self.downloads.values_mut().filter(|it| it.suspension_deadline.is_some()));
-            suspended
-                .sort_by_key(|download| (download.staged_byte_count, download.headers.validated_tip.work));
+            suspended.sort_by_key(|download| {
+                (
+                    download.has_lost_outbound_source,
+                    download.staged_byte_count,
+                    download.headers.validated_tip.work,
+                )
+            });
             suspended.into_iter().rev().skip(1).for_each(|download| download.suspension_deadline = None);
         }
     }
