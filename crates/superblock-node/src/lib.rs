@@ -40,6 +40,7 @@ pub use blocking::build_runtime;
 pub use clock::{Clock, sleep_aligned};
 pub use config::{MinerConfig, NodeConfig, PeerConfig};
 pub use data_files::replace_data_file;
+pub use drain::DRAIN_TIMEOUT;
 pub use events::{NodeEvent, TipState};
 pub use handle::{NodeHandle, NodeInbox, PeerInfo, Reorg};
 pub use metrics::NodeMetrics;

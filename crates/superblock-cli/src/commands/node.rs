@@ -1,5 +1,6 @@
 //! `superblock node`.
 
+mod exit_deadline;
 pub(super) mod identity;
 mod log_queue;
 mod logging;
@@ -167,6 +168,7 @@ async fn run_node(
 ) -> anyhow::Result<ExitStatus> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut hangup = signal(SignalKind::hangup())?;
+    exit_deadline::install_handlers(output)?;
     let (settings, config) = load_config(&arguments.settings, arguments.config.as_deref())?;
     logging.set_level(settings.log_level)?;
     let announcements = start_announcer(output).context("cannot start the thread that prints the address")?;
@@ -203,7 +205,7 @@ async fn run_node(
     let drain = node.drain_wallets();
     let drain_on_termination = async {
         terminate.recv().await;
-        drain.await;
+        exit_deadline::run_drain(drain).await;
     };
     node.run_until(async {
         tokio::select! {

@@ -31,13 +31,31 @@ fn build_node_command(workspace: &Workspace) -> Command {
 }
 
 #[test]
-fn a_filter_that_kills_on_io_uring_ends_the_node_before_it_listens() {
-    let (system_call, action) = (libc::SYS_io_uring_setup, libc::SECCOMP_RET_KILL_PROCESS);
+fn a_node_serves_under_a_filter_that_kills_on_io_uring() {
+    for system_call in [libc::SYS_io_uring_setup, libc::SYS_io_uring_enter] {
+        let (workspace, action) = (Workspace::new(), libc::SECCOMP_RET_KILL_PROCESS);
+        let (mut process, node) = Process::spawn_server(add_seccomp_filter(
+            &mut build_node_command(&workspace),
+            system_call,
+            action,
+        ));
+        let peer = node["peer"].as_str().unwrap();
+        workspace.run_json(&format!("sync --network history/network.toml --peer {peer}"), 0);
+        assert!(process.stop_with_signal(rustix::process::Signal::TERM).success());
+    }
+}
+
+/// The read of a FIFO blocks like one from a disk that has stalled.
+#[test]
+fn sigterm_ends_a_node_that_is_blocked_in_a_read() {
     let workspace = Workspace::new();
+    let (mut command, path) = (build_node_command(&workspace), workspace.get_path("node.toml"));
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
     let mut process =
-        Process::spawn(add_seccomp_filter(&mut build_node_command(&workspace), system_call, action));
-    assert_eq!(process.read_line(), "");
-    assert_eq!(process.wait_for_exit().signal(), Some(libc::SIGSYS));
+        Process::spawn(command.args(["--config", "node.toml"]).stderr(workspace.create_file("log")));
+    let _writer = std::fs::File::options().write(true).open(&path).unwrap();
+    assert_eq!(process.stop_with_signal(rustix::process::Signal::TERM).code(), Some(1));
+    assert!(String::from_utf8(workspace.read_file("log")).unwrap().contains("did not stop within 8 s"));
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::{
     io::{self, IoSlice},
     net::IpAddr,
     os::fd::{AsRawFd, BorrowedFd},
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -32,10 +33,29 @@ thread_local! {
     static RING: RefCell<SendRing> = RefCell::default();
 }
 
-/// Makes each system call that [`send_replies`] needs. A seccomp filter that kills on one of them then ends a node at
-/// its start, and not at its first reply.
+/// Whether a seccomp filter kills on a system call that [`send_replies`] needs. A child process tries them.
+#[expect(unsafe_code, reason = "fork and prctl have no safe wrappers")]
+static IS_FATAL: LazyLock<bool> = LazyLock::new(|| {
+    let mut status = 0;
+    // SAFETY: the child only makes system calls and exits. `status` outlives the call that writes it.
+    unsafe {
+        if libc::prctl(libc::PR_GET_SECCOMP) != libc::SECCOMP_MODE_FILTER as i32 {
+            return false;
+        }
+        let pid = libc::fork();
+        if pid == 0 {
+            // A core dump would have the node's key.
+            libc::prctl(libc::PR_SET_DUMPABLE, 0usize);
+            IoUring::new(1).and_then(|ring| ring.submit()).ok();
+            libc::_exit(0);
+        }
+        pid < 0 || libc::waitpid(pid, &raw mut status, 0) != pid || status != 0
+    }
+});
+
+/// Runs the child process of [`IS_FATAL`], so that no reply waits for it.
 pub(super) fn probe_io_uring() {
-    IoUring::new(1).and_then(|ring| ring.submit()).ok();
+    LazyLock::force(&IS_FATAL);
 }
 
 #[repr(C)]
@@ -81,7 +101,7 @@ pub(super) fn send_replies(
 ) -> io::Result<()> {
     let mut results = vec![false; replies.len()];
     let result = RING.with_borrow_mut(|state| {
-        if state.retry_time.is_some_and(|time| now < time) {
+        if *IS_FATAL || state.retry_time.is_some_and(|time| now < time) {
             return Ok(());
         }
         let ring = state.ring.take().map_or_else(|| IoUring::new(RING_LENGTH as u32), Ok);

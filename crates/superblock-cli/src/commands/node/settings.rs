@@ -73,7 +73,7 @@ pub struct Settings {
     #[arg(long)]
     pub drain: bool,
     /// Continue from this old tip although known peers do not answer, or a miner knows none. If they have newer blocks, a miner can replace
-    /// those. The problem `unheard_peers` states the hash, and any other tip ignores it.
+    /// those. The problem `unheard_peers` states the hash. Any other tip ignores it, and so does the first start with a data directory.
     #[arg(long, value_name = "HASH")]
     pub trusted_tip: Option<Hash>,
     /// The least severe level that is logged [default: RUST_LOG, or info].
