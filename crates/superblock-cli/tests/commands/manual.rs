@@ -30,8 +30,10 @@ const ADDRESSES: [&str; 7] = [
     "entry.example:7400",
 ];
 const PRELUDE: &str = "useradd() { :; }; chown() { :; }; sysctl() { :; }\n";
-const BACKUP_PREFIX: &str = "superblock backup";
+const BACKUP_PREFIX: &str = "name=$(mktemp";
 const RESTORE_PREFIX: &str = "systemctl stop";
+const FIRST_LIST_PREFIX: &str = "superblock peer-list sign --key-file";
+const RELEASE_PREFIX: &str = "superblock network-file --network network.toml --output network.toml \\";
 const SIGN_PREFIX: &str = "superblock peer-list sign --network";
 
 struct Machine {
@@ -247,6 +249,8 @@ fn start_network(deployment: &mut Deployment) {
     deployment.distribute_file("network.toml");
     deployment.run_script(0, "cp network.toml app.toml");
     deployment.expect_peers("app.toml", 0, [0, 1]);
+    deployment.run_block(0, FIRST_LIST_PREFIX);
+    deployment.run_block(0, RELEASE_PREFIX);
 }
 
 /// Replaces the second node's key with the third's, after a rollback of the first attempt. Returns the list's version.
@@ -262,7 +266,7 @@ fn replace_keys(deployment: &mut Deployment) -> u64 {
     deployment.expect_peers("app.toml", version, [0, 2]);
     let version = deployment.publish_result("superblock peer-list rotate", &[]);
     deployment.expect_peers("app.toml", version, [0, 2]);
-    deployment.run_block(0, "superblock network-file --network network.toml --output network.toml \\");
+    deployment.run_block(0, RELEASE_PREFIX);
     deployment.distribute_file("network.toml");
     deployment.control_service(1, "stop");
     let version = deployment.publish_list(&[("publisher.key", "next.key")]);
@@ -298,7 +302,6 @@ fn restore_node(deployment: &mut Deployment, list_version: u64) {
     deployment.run_script(0, "systemctl stop superblock\nmv /var/lib/superblock /var/lib/disk\nln -s disk /var/lib/superblock\nsystemctl start superblock");
     let expected_tip = deployment.get_node(0)["tip"].clone();
     assert!(expected_tip["hash"].is_string(), "{expected_tip}");
-    deployment.run_script(0, "mv backup first-backup");
     deployment.run_block(0, BACKUP_PREFIX);
     deployment.run_script(0, "rm /etc/superblock/node.key");
     deployment.run_script(0, "systemctl stop superblock\ntruncate -s 10 /var/lib/superblock/chain.log");
@@ -324,10 +327,10 @@ fn restore_node(deployment: &mut Deployment, list_version: u64) {
 }
 
 fn replace_stolen_key(deployment: &mut Deployment) {
-    deployment.run_script(0, "rm peers.toml publisher.key");
+    deployment.run_block(0, "superblock network-file --peer-list");
     deployment
         .run_block(0, "superblock network-file --network network.toml --output network.toml --publisher");
-    let version = deployment.publish_list(&[]);
+    let version = deployment.publish_result(FIRST_LIST_PREFIX, &[]);
     deployment.change_setting(0, "# peer_list", "peer_list");
     deployment.distribute_file("network.toml");
     deployment.run_script(0, "cp network.toml app.toml");

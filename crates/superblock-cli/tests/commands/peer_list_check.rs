@@ -118,6 +118,20 @@ fn check_passes_a_mining_network_and_finds_its_newest_list() {
     assert!(stdout.contains("Machines with an older list: 1."), "{stdout}");
 }
 
+/// The timeout exceeds that of the test.
+#[test]
+fn search_for_the_list_does_not_wait_for_a_silent_machine() {
+    let (network, listener) =
+        (ListNetwork::start(2, ""), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let silent_peer = format!("{}@{}", &network.get_address(1)[..128], listener.local_addr().unwrap());
+    network.write_app_file(&[network.get_address(0), silent_peer]);
+    let mut command = network.workspace.build_command("peer-list check --network app.toml --timeout 1h");
+    let _process = Process::spawn(command.stdout(network.workspace.create_file("report")));
+    wait_until("the check has the list", || {
+        network.workspace.read_file("report").starts_with(b"Checking 2 peers").then_some(())
+    });
+}
+
 #[test]
 fn check_passes_nodes_with_different_tips_of_equal_work() {
     let (mut network, runtime) = (ListNetwork::start(1, ""), Runtime::new().unwrap());

@@ -34,7 +34,10 @@ use superblock_chain::payload::MAXIMUM_TRANSACTION_BYTES;
 use tokio::net::{TcpListener, TcpStream};
 
 pub(crate) use self::api::describe_readiness;
-use self::{error::ApiError, status_page::TrafficHistory};
+use self::{
+    error::ApiError,
+    status_page::{EntryProbes, TrafficHistory},
+};
 use crate::{
     NodeHandle,
     descriptors::fit_reserved_count,
@@ -57,6 +60,7 @@ struct HttpState {
     server_metrics: ServerMetrics,
     start_time: Instant,
     traffic: TrafficHistory,
+    entry_probes: EntryProbes,
     registry: Registry,
 }
 
@@ -64,7 +68,14 @@ struct HttpState {
 pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: ServerMetrics) {
     let registry = metrics::build_registry(&node, &server_metrics);
     let traffic = TrafficHistory::new(server_metrics.clone(), node.metrics().pool_refusal_count.clone());
-    let state = Arc::new(HttpState { node, server_metrics, start_time: Instant::now(), traffic, registry });
+    let state = Arc::new(HttpState {
+        node,
+        server_metrics,
+        start_time: Instant::now(),
+        traffic,
+        entry_probes: EntryProbes::default(),
+        registry,
+    });
     let router = Router::new()
         .route("/", get(status_page::get_status_page))
         .route("/block", get(status_page::get_block_page))

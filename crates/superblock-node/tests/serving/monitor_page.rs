@@ -86,3 +86,26 @@ async fn the_first_view_of_a_monitors_page_shows_its_latest_probes() {
     let page = String::from_utf8(nodes[3].get_http("/").await.into_body()).unwrap();
     assert!(!page.contains(&format!("The monitor {}", name_machine(&nodes[4]))), "{page}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_page_warns_of_each_transport_whose_entries_are_all_down() {
+    let (nodes, entry) = (start_network(1, 0), Fixture::start(ServerLimits::default()));
+    let port = superblock_testkit::port::ReservedPort::reserve().unwrap();
+    let key = entry.address.to_string()[..128].to_owned();
+    let [dead_address, dead_url] = ["", "ws://"].map(|scheme| format!("{key}@{scheme}{}", port.address()));
+    for (addresses, expected) in [
+        ([entry.address.to_string(), dead_address.clone(), dead_url].as_slice(), [true, false]),
+        (&[dead_address], [false, true]),
+    ] {
+        let entries = addresses.iter().map(|address| address.parse().unwrap()).collect();
+        let (peers, roles) = (vec![nodes[0].address.clone()], Roles { monitors: Vec::new(), entries });
+        let network = NetworkFile { peers, roles, ..NetworkFile::new(entry.consensus.clone()) };
+        nodes[0].node.peer_list().set_configured_peers(&network, &[]);
+        wait_until(async || {
+            let page = String::from_utf8(nodes[0].get_http("/").await.into_body()).unwrap();
+            ["No WebSocket entry answers", "No entry answers"].map(|text| page.contains(text)) == expected
+                && !page.contains("<h2>Healthy")
+        })
+        .await;
+    }
+}

@@ -13,6 +13,7 @@ use serde::Serialize;
 use superblock_client::{BlockId, BlockReference, BlockStatus, Client, ClientOptions, VerifiedTip};
 use superblock_net::StoredFile;
 use superblock_wire::{NetworkFile, PeerList, Request, Response, Roles, count_peers};
+use tokio::time::{Instant, timeout_at};
 
 use super::probe::{Finding, Machine, MachineReport, MachineStatus, Prober};
 use crate::{
@@ -25,6 +26,8 @@ use crate::{
 const CONCURRENT_MACHINE_COUNT: usize = 32;
 /// Lets a race between two new blocks end before a machine counts as forked.
 const RECHECK_DELAY: Duration = Duration::from_secs(2);
+/// How much longer than the slowest answer so far the check waits for another machine's list.
+const LIST_DELAY: Duration = Duration::from_secs(3);
 
 /// Ask every listed machine by UDP and by TCP, as a wallet would.
 ///
@@ -66,7 +69,9 @@ struct CheckReport {
 async fn fetch_newest_list(prober: &Prober<'_>, shipped_network: &NetworkFile) -> PeerList {
     let mut network = shipped_network.clone();
     let (mut list, mut asked_peers) = (network.to_peer_list(), BTreeSet::new());
+    let mut round_timeout = None;
     loop {
+        let start_time = Instant::now();
         let entries = list.roles.list_direct_entries();
         let addresses = list.peers.iter().chain(&entries);
         let peers = Vec::from_iter(addresses.filter(|&peer| asked_peers.insert(peer.clone())).cloned());
@@ -82,7 +87,16 @@ async fn fetch_newest_list(prober: &Prober<'_>, shipped_network: &NetworkFile) -
                 }
             })
             .buffer_unordered(CONCURRENT_MACHINE_COUNT);
-        while let Some(response) = responses.next().await {
+        loop {
+            let deadline = round_timeout.map(|duration| start_time + duration);
+            let response = match deadline {
+                Some(deadline) => timeout_at(deadline, responses.next()).await.ok().flatten(),
+                None => responses.next().await,
+            };
+            let Some(response) = response else { break };
+            if response.is_some() {
+                round_timeout = round_timeout.max(Some(start_time.elapsed() + LIST_DELAY));
+            }
             if let Some(Response::PeerList(Some(bytes))) = response
                 && let Ok((served_list, publisher)) =
                     verify_list(&bytes, shipped_network).and(verify_list(&bytes, &network))

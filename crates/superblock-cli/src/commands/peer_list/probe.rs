@@ -232,27 +232,24 @@ impl Prober<'_> {
     /// Finds every fault that shows without a comparison with other machines.
     pub(super) async fn probe_machine(&self, machine: &Machine) -> anyhow::Result<MachineReport> {
         let peer = &machine.to_address();
-        let udp_probe = async {
-            let (list_version, signing_key) = match self.send_request(peer, Request::Details).await {
-                Some(Response::Details { details, signing_key }) => {
-                    (Some(details.list_version), Some(signing_key))
-                }
-                _ => (None, peer.signing_key),
-            };
-            anyhow::Ok((
-                list_version,
-                signing_key,
-                self.probe_udp(PeerAddress { signing_key, ..peer.clone() }).await?,
-            ))
-        };
         let attestation_probe = async {
             Ok(match machine.role {
                 Role::Monitor => probe_attestation(peer, &self.network.genesis_hash(), self.timeout).await,
                 Role::Peer | Role::Entry => None,
             })
         };
-        let ((list_version, signing_key, udp_sync), (tcp, tcp_sync), attestation_finding) =
-            tokio::try_join!(udp_probe, self.probe_tcp(peer), attestation_probe)?;
+        let (mut udp_sync, (tcp, tcp_sync), attestation_finding) =
+            tokio::try_join!(self.probe_udp(peer.clone()), self.probe_tcp(peer), attestation_probe)?;
+        let (mut list_version, mut signing_key) = (None, peer.signing_key);
+        if tcp.status != MachineStatus::Dead
+            && let Some(Response::Details { details, signing_key: key }) =
+                self.send_request(peer, Request::Details).await
+        {
+            (list_version, signing_key) = (Some(details.list_version), Some(key));
+        }
+        if signing_key != peer.signing_key {
+            udp_sync = self.probe_udp(PeerAddress { signing_key, ..peer.clone() }).await?;
+        }
         let (udp, tcp) = (
             TransportReport::new(Finding::from_sync(&udp_sync), &udp_sync),
             TransportReport::new(tcp, &tcp_sync),

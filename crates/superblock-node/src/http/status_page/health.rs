@@ -26,6 +26,8 @@ const TIMER_DELAY_LIMIT: Duration = Duration::from_secs(2);
 /// The wait for admission from which the node lacks capacity, as in `deploy/alerts.yml`.
 const WAIT_LIMIT: Duration = Duration::from_secs(2);
 
+const WARNING_HEADLINE: &str = "Ready, with warnings";
+
 pub(super) struct Health {
     severity: Severity,
     pub headline: String,
@@ -82,9 +84,14 @@ impl Health {
             health.messages.push(format!("{unreachable_count} of {seed_count} seeds are unreachable."));
         }
         if !health.messages.is_empty() {
-            health.raise_severity(Severity::Warning, "Ready, with warnings");
+            health.raise_severity(Severity::Warning, WARNING_HEADLINE);
         }
         health
+    }
+
+    pub fn add_warning(&mut self, message: &str) {
+        self.messages.push(message.to_owned());
+        self.raise_severity(Severity::Warning, WARNING_HEADLINE);
     }
 
     /// The first of the most severe results is the headline.

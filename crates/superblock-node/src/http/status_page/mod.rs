@@ -1,6 +1,7 @@
 //! The read-only status page and the block pages. They load nothing from elsewhere.
 
 mod blocks;
+mod entries;
 mod format;
 mod health;
 mod node_details;
@@ -15,7 +16,9 @@ use axum::{
 };
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-pub(super) use self::{blocks::get_block_page, overview::get_status_page, traffic::TrafficHistory};
+pub(super) use self::{
+    blocks::get_block_page, entries::EntryProbes, overview::get_status_page, traffic::TrafficHistory,
+};
 
 /// The reload interval of a browser that does not run scripts.
 const RELOAD_SECONDS: u32 = 10;

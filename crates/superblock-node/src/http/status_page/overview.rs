@@ -35,7 +35,8 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
     let report = node.monitor().create_report();
     let outlook = WalletOutlook::new(&list, report.as_ref());
     let peers = PeerTable::new(node, &list, &outlook, tip, now);
-    let health = Health::assess_node(node, &snapshot, &peers, &list, &outlook, &activity, now);
+    let mut health = Health::assess_node(node, &snapshot, &peers, &list, &outlook, &activity, now);
+    state.entry_probes.list_warnings(node).into_iter().for_each(|warning| health.add_warning(warning));
     let (refused_count, queued_count) =
         (counts.count_unanswered(), node.metrics().pool_transaction_count.get());
     let figures = [
