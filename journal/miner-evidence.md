@@ -15,7 +15,7 @@ The miner asks whether its disk is known to be old. `restore` leaves the empty f
 |---|---|---|
 | restored | every voter | waits for the operator, who has just run `restore` |
 | not restored | over half of the voters, itself included if listed, and 60 s for the rest | mines after 64 s |
-| without known peers | the blocks of a peer that was ready, with more work, when it connected | |
+| without known peers | the blocks of a peer that was ready, with more work, when it dialed, and every peer which that one knows | |
 
 ## Options
 
@@ -32,7 +32,27 @@ These were compared by argument, and against the cases of both bugs.
 | Any newer blocks release such a miner. | A new node with a slightly later copy of the history would. It is not ready before it meets the miner. |
 | Wait only after `restore`. | A lone miner that is installed again from the original history would still reverse payments. |
 
-## Limits
+## A directory that is not the last run's
 
-A start that finds the chain lost marks the directory too. A miner whose older copy was not made by `restore` has the files of a new network's miner, and votes like one. The ready peer that releases a miner without known peers may itself lag.
-A hostile peer needs neither: it can mine the gap itself.
+`trusted_tip` states a fact about one moment, and the configuration outlasts it. Ignoring it after a known loss failed, because a lost disk keeps no record. So the proof is reversed: `last-start.json` must show
+that the value is newer than the directory. No backup has that file, and a copy fails its check of the lock file's creation time.
+
+| option | why not |
+|---|---|
+| A value with a time, which expires. | It would cover snapshots too, but changes the setting's format, and rests on a clock that a restored machine may lack. |
+| Only a reload sets it. | `--trusted-tip` could never be used. |
+| Detect a copy by the inode number. | Some file systems change it at each mount, and one dead node would again stop every miner there. |
+| Take the witness's peers from its gossip. | That omits the addresses that fail, which are the ones that matter. |
+
+## What no rule can separate
+
+Each row has two histories with the same files, messages and clock readings. The first must mine, and the second must not.
+
+| first | second | the miner |
+|---|---|---|
+| A new network's miner has no chain. Node 1 has the history, and node 2 is dead. | The miner and node 2 have run without node 1. The miner loses its disk, and node 2 is cut off. | waits (N68) |
+| The same, and the miner has the history. | The same, and the miner is installed again from the history. | mines after 60 s (N49), or one dead node would stop it (N58) |
+| A miner restarts after a long outage, beside one dead node of three. | Its disk is a snapshot from that restart. | mines after 60 s (N49) |
+| A lone miner's clock steps ahead. | Its machine resumes from a snapshot, and has lost the blocks of followers that joined later. | waits (N68) |
+
+A witness may know only nodes that lag like itself. A hostile peer needs none of this: it can mine the gap itself.

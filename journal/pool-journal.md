@@ -11,7 +11,7 @@ A kill after 3,200 accepted `POST`s left none of them.
 | Record the wallets' and peers' transactions too | Any stranger could then make the node flush, and their senders resend anyway. |
 | **Append local and recovered transactions to `pool.journal`, and flush before the reply** | Chosen. |
 
-The journal has the saved pool's format with further batches, so one decoder reads both, and another network's journal is set aside in the same way. Nothing records a removal: a start
+The journal has the saved pool's format with one record for each transaction, so one decoder reads both, and another network's journal is set aside in the same way. Nothing records a removal: a start
 discards what the chain holds. The file is written again at twice its initial length plus 1 MiB.
 
 The write and the flush precede the insertion, so that a transaction which the disk refuses is not mined after its 503. At first the flush followed it, outside the lock, so that concurrent requests shared one.
@@ -31,5 +31,4 @@ A reorg whose replaced blocks have transactions waits for one more flush, or thr
 
 ## Limits
 
-A crash during a reorg can lose the replaced transactions beyond the first 16 MiB, until their overflow files are written. With less than 8 MiB free beside them, none are recorded,
-because the commit needs that space more.
+A reorg keeps at most 1 GiB of replaced transactions. With less than 8 MiB free they go into the reserved file, which the next such reorg overwrites in place.

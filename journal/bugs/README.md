@@ -179,6 +179,8 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [n64-shared-step-confirms-clock](n64-shared-step-confirms-clock.md) | N64: a step that the seeds had shared confirmed a wrong clock for an hour |
 | [n65-disk-stall-silences-node](n65-disk-stall-silences-node.md) | N65, N66: a stalled disk silenced the honest peer, and a lighter fork won |
 | [n67-failed-repair-stops-node](n67-failed-repair-stops-node.md) | N67: a repair that could not be written stopped the node |
+| [n68-trusted-tip-releases-no-miner](n68-trusted-tip-releases-no-miner.md) | N68: `trusted_tip` did not release a miner |
+| [n69-slow-stop](n69-slow-stop.md) | N69: SIGTERM had no deadline |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
 | [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |
@@ -230,6 +232,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [o41-failed-start-hides-changed-key](o41-failed-start-hides-changed-key.md) | O41: a failed start hid a changed key |
 | [o42-path-not-utf-8](o42-path-not-utf-8.md) | O42: four commands panicked on a path that is not UTF-8 |
 | [o43-key-path-resolved](o43-key-path-resolved.md) | O43: `backup` failed after an update of the key's secret |
+| [o44-manual-and-tools](o44-manual-and-tools.md) | O44, O45, O46: the manual's steps failed, a check was slow, and a page hid dead entries |
 | [o48-admission-reads-host-usage](o48-admission-reads-host-usage.md) | O48, in part: admission measured the host's cores |
 | [o49-damaged-key-passes](o49-damaged-key-passes.md) | O49: a key file with a flipped bit passed every check |
 | [o50-restore-from-running-node](o50-restore-from-running-node.md) | O50: a restore from a running node's directory installed a corrupt store |
@@ -252,6 +255,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [k13-cut-log-and-unknown-network](k13-cut-log-and-unknown-network.md) | K13: a copy with a cut log, and a directory of unknown network |
 | [k16-silent-damage-found-late](k16-silent-damage-found-late.md) | K16: silent damage is found only by the next scrub |
 | [k18-honest-peers-get-long-marks](k18-honest-peers-get-long-marks.md) | K18: honest peers get marks of 10 minutes |
+| [k20-names-deadlock-joint-start](k20-names-deadlock-joint-start.md) | K20: over 32 health-gated names deadlocked a joint start |
 | [k24-fork-fills-disk](k24-fork-fills-disk.md) | K24: one heavier fork has no bound but the disk |
 | [k25-monitors-as-a-trusted-majority](k25-monitors-as-a-trusted-majority.md) | K25: what control of the monitors gives |
 | [k26-evasions-of-marks](k26-evasions-of-marks.md) | K26: further evasions of marks |

@@ -25,11 +25,17 @@ Test: `trusted_tip_from_before_a_restore_counts_only_once_it_is_set_again`.
 **Wallets refused beside the waiting miner.** Without known peers it named the unheard tip for as long as it waited. It now stops once a ready peer has no more work, which is more than a node without peers needs if it does not mine.
 Test: `miner_that_knows_no_peer_names_the_unheard_tip_only_until_a_ready_peer_shares_its_tip`.
 
-**Still open.** A running miner without known peers also waits for `trusted_tip` after its clock has stepped ahead by over 10 block intervals. A virtual machine that is resumed from an old snapshot sees the same step
-against its uptime, and must not mine.
+## Three more reversals
 
-**Open**, found by a model that tested these fixes and wrote none of them. The cases are in `cases/open`.
+Found by a model that tested these fixes and wrote none of them. [The rules](../miner-evidence.md#a-directory-that-is-not-the-last-runs) give the options.
 
-- A new, empty miner has the inputs of one that has lost its disk, so it waits for every listed peer (N68). 0.5.0 started it with most. The manual now puts the first miner on the machine that has the history.
-- `trusted_tip` does not release a miner whose only running peer is a restored miner, and a corrected value needs a start or a reload without it (N68).
-- After the loss of its whole disk, a miner obeys a stale `trusted_tip`. A lagging ready peer releases a restored miner that knows no peers. Both reversed a stable payment.
+| symptom | cause | fix | test |
+|---|---|---|---|
+| After the loss of its whole disk, or a new installation, a miner obeyed its earlier `trusted_tip`. | The record of the loss was on the lost disk. | A value counts only if `last-start.json` shows that it was set after the first start with this directory. | `trusted_tip_counts_only_if_it_was_set_after_the_first_start_with_the_directory` |
+| A lagging ready peer released a restored miner that knew no peers. | One peer's readiness replaced every voter. | That peer names the peers that it knows, and the miner needs all of them. | `miner_that_knows_no_peer_awaits_the_peers_of_a_ready_follower_that_lags` |
+| A miner in an older copy of its directory voted for its tip. | Only `restore` marked a directory. | The record has the lock file's creation time, which a copy changes. | `miner_in_a_copy_of_its_directory_needs_every_voter` |
+
+**Cost.** A lone miner on a new copy of an old history needs a reload or a second start for `trusted_tip`. A miner whose directory has moved to another file system counts as restored.
+
+**Still open.** A new copy of the history, a snapshot of the block device, and a copy over the existing lock file show nothing. Expected failure:
+`miner_that_is_installed_again_from_the_history_awaits_the_peer_that_has_its_blocks`. A witness of 0.5.0 names no peer, and still releases a miner that knows none.

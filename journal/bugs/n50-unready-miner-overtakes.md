@@ -23,6 +23,24 @@ Case: `unready_miner_reverses_stable_payment`.
 **A lighter chain first.** A model that tested this fix let a miner download the lighter side first. The heavier fork's blocks then had less work than the highest block so far, so they counted as repeated, and the miner
 resumed after 5 minutes. Deep forks now have their own mark, which is cleared once such a fork is stored. Test: `miner_waits_for_the_new_blocks_of_a_fork_after_it_has_downloaded_a_lighter_chain`.
 
-**Still open.** A model that tested this fix found it again for a miner that reaches only nodes which are still downloading the heavier chain. They serve only their stored tip, so no proof reaches the miner.
-Their status is the same during a catch-up, a drain and a disk fault, so a miner that stopped for it would stop for each drained follower. The fix needs a message that forwards the proof.
-Expected failure: `miner_stops_while_all_its_peers_catch_up_with_another_chain`.
+## Peers that still download
+
+A model that tested this fix found it again for a miner that reaches only nodes which are still downloading the heavier chain. They serve only their stored tip, so no proof reached the miner.
+Their status is the same during a catch-up, a drain and a disk fault, so a miner that stopped for it would stop for each drained follower.
+
+**Fix.** A miner asks each outbound peer that is behind, once a second, for the proved work of the chain that it downloads. The peer names it for as long as its own miner would stop, so repeated blocks
+still stop nobody for over 5 minutes. The miner is unready while a listed peer names more work than its tip, and no outbound peer supports that tip.
+
+| option | why not |
+|---|---|
+| Read the known tips that the peer names to wallets. | Repeated blocks renew them without end. |
+| Stop for any listed peer's answer. | It is unproved, so one hostile peer would stop every miner. |
+| Stop for most outbound peers' answers. | With 7 hostile peers of 24, 2% of the draws of 8 have a hostile majority. |
+| Forward the audit to the peer's source, or serve the validated headers. | It would close the rest, and needs a second chain in the responder. Not tried. |
+
+**Tests.** `miner_mines_nothing_while_its_only_peer_downloads_a_heavier_fork`, `miner_stops_while_all_its_peers_catch_up_with_another_chain`.
+
+**Cost.** A hostile listed peer stops a miner whose other outbound peers are all dead, drained or catching up.
+
+**Still open.** One supporter that reaches no node of the heavier side keeps the miner going, and nodes of 0.5.0 give no answer.
+Expected failure: `miner_stops_while_one_peer_catches_up_with_another_chain_and_one_supports_its_tip`.

@@ -11,7 +11,10 @@ Found by a model that tested the node and wrote none of it.
 
 **Test.** `download_of_a_fork_continues_after_each_outage_of_the_link`.
 
-**Cost.** One abandoned fork keeps its memory and disk space for those 3 minutes. A fork that only inbound peers serve still starts again.
+**Cost.** One abandoned fork keeps its memory and disk space for those 3 minutes.
 
-**Still open.** A model that tested this fix showed that case, in which the node is also unready throughout. Waiting for inbound sources that have proved more work fixed it, and failed `unanswered_body_request_leaves_nothing`:
-a stranger that withholds blocks ends in the same timeout as an outage, and must leave no files. That change was undone. Expected failure: `download_of_a_fork_from_inbound_peers_continues_after_each_outage`.
+## Inbound sources
+
+A model that tested this fix showed the same for a fork that only inbound peers serve. A first attempt failed `unanswered_body_request_leaves_nothing`, because a stranger that withholds blocks ends in
+a timeout too. But its keepalives still arrive, and in an outage nothing does. An inbound peer's download now waits unless it has withheld a response, if it has proved more work and brought new blocks
+since the last wait. It displaces no outbound peer's. Test: `download_of_a_fork_from_inbound_peers_continues_after_each_outage`.

@@ -1,0 +1,13 @@
+# O44, O45, O46: the manual's steps failed, a check was slow, and a page hid dead entries
+
+Found by a model that tested the operator's tools and wrote none of them.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| The first release lacked `peers.toml`, the steps for a lost key listed replaced machines again, and a second backup failed. | The test ran the steps in another order, with commands of its own between them. | The manual has those commands, and the test runs them in its order. | `each_procedure_of_the_manual_works_as_written` |
+| `peer-list check` took up to a minute with a dead machine. | Three requests to it each waited for the timeout, before the sync that finds it dead. | The search for the list ends 3 s after the last answer, and only a machine that has answered is asked for its details. One run with a silent machine took 18 s instead of 60 s. | `search_for_the_list_does_not_wait_for_a_silent_machine` |
+| Status pages said "Healthy" while every entry was down. | No node connected to an entry. | While its page is viewed, a node tries up to 8 addresses of each transport every 5 s. | `a_page_warns_of_each_transport_whose_entries_are_all_down` |
+
+**Cost.** The warning appears with the page's first update after that round, and also for entries that are idle on purpose.
+
+**Still open.** The check calls an idle entry's name `dead`.
