@@ -150,7 +150,8 @@ impl PeerNetwork {
             let dial_deadline = self.begin_dials(&peers);
             if !self.monitor.is_starting_miner() {
                 let has_name = |key: &PublicKey| {
-                    let mut known_peers = self.selector.book.list_seeds().chain(&self.known_peers);
+                    let listed_peers = handle.peer_list().get_peers();
+                    let mut known_peers = self.selector.book.list_seeds().chain(&*listed_peers);
                     known_peers.any(|peer| peer.key == *key && peer.to_socket_address().is_none())
                 };
                 self.remembered_peers.update_peers(&peers, has_name, Instant::now());
@@ -267,7 +268,8 @@ impl PeerNetwork {
     /// addresses, and only with discovery.
     fn list_known_addresses(&self, receiver: &PeerAddress) -> Vec<GossipAddress> {
         let (book, unknown_socket) = (&self.selector.book, SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)));
-        let peers = book.list_seeds().chain(&self.known_peers);
+        let listed_peers = self.context.chain.handle.peer_list().get_peers();
+        let peers = book.list_seeds().chain(&*listed_peers).chain(self.remembered_peers.list_addresses());
         let mut sockets = HashMap::new();
         for peer in peers.filter(|peer| ![receiver.key, book.own_key].contains(&peer.key)) {
             let socket = peer.to_socket_address().or_else(|| self.remembered_peers.find_socket(&peer.key));

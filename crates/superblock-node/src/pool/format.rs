@@ -146,11 +146,14 @@ fn check_batch(
     Ok(transactions)
 }
 
-/// Returns the network and the transactions of the record at the start of `bytes`, and the bytes after it.
-fn decode_record(bytes: &[u8]) -> Result<(Hash, Vec<Transaction>, &[u8]), Box<dyn Error>> {
+/// A genesis hash and transactions.
+type Record = (Hash, Vec<Transaction>);
+
+/// Returns the record at the start of `bytes`, and the bytes after it.
+fn decode_record(bytes: &[u8]) -> Result<(Record, &[u8]), Box<dyn Error>> {
     let ((genesis_hash, batch), rest) =
         postcard::take_from_bytes(bytes.strip_prefix(MAGIC).ok_or("no header")?)?;
-    Ok((genesis_hash, check_batch(batch)?, rest))
+    Ok(((genesis_hash, check_batch(batch)?), rest))
 }
 
 /// Skips damaged records. The file belongs to the network with `own_hash` if any record names that.
@@ -165,7 +168,7 @@ fn decode_file(bytes: &[u8], own_hash: Hash) -> Result<SavedTransactions, Box<dy
     let (mut saved, mut rest, mut lost_byte_count) = (SavedTransactions::default(), bytes, 0);
     while !rest.is_empty() {
         match decode_record(rest) {
-            Ok((genesis_hash, transactions, later_bytes)) => {
+            Ok(((genesis_hash, transactions), later_bytes)) => {
                 if saved.genesis_hash.is_none() || genesis_hash == own_hash {
                     saved.genesis_hash = Some(genesis_hash);
                 }
