@@ -29,6 +29,12 @@ impl CandidateList {
         self.peers.iter().chain(&self.monitors).chain(&self.entries).chain(&self.websocket_entries)
     }
 
+    /// Returns the indexes of `entries`.
+    pub(crate) fn get_entry_indexes(&self) -> Range<usize> {
+        let start = self.peers.len() + self.monitors.len();
+        start..start + self.entries.len()
+    }
+
     /// Returns the indexes of `websocket_entries`.
     pub fn get_websocket_indexes(&self) -> Range<usize> {
         let end = self.list_nodes().count();

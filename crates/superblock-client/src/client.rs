@@ -47,6 +47,7 @@ pub struct ClientOptions {
 pub struct Client {
     wallet: Arc<Wallet<Environment>>,
     resolver: Resolver,
+    storage: Option<Arc<FileStorage>>,
 }
 
 impl Deref for Client {
@@ -100,7 +101,18 @@ impl Client {
         let (resolver, storage) =
             (environment.resolver.clone(), state_path.map(FileStorage::open).transpose()?);
         let options = WalletOptions { peers, sync, on_progress, is_timeout_strict };
-        Ok(Self { wallet: Arc::new(Wallet::new(environment, network, storage, options)?), resolver })
+        Ok(Self {
+            wallet: Arc::new(Wallet::new(environment, network, storage.clone(), options)?),
+            resolver,
+            storage,
+        })
+    }
+
+    /// Returns how long the oldest running operation on the state file has taken. It blocks a call, so only another
+    /// thread can notice that.
+    #[doc(hidden)]
+    pub fn get_storage_wait(&self) -> Duration {
+        self.storage.as_ref().map_or(Duration::ZERO, |storage| storage.timer.get_wait())
     }
 
     /// Restarts a running call on new connections and wakes a waiting follower. Call it when the

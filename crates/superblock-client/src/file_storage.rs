@@ -17,7 +17,7 @@ use rand::Rng;
 use superblock_client_core::wallet::{DeadlineCheck, Storage, create_generator};
 use superblock_net::{copy_file_access, flush_directory, follow_links};
 
-use crate::{ClientError, ProcessLocal, blocking_write::run_write};
+use crate::{ClientError, ProcessLocal, blocking_write::run_write, storage_timer::StorageTimer};
 
 const WRITER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A longer file is read only this far, and so fails its checksum.
@@ -33,6 +33,7 @@ pub struct FileStorage {
     access_path: PathBuf,
     /// The writers of this client queue here, so that a reader waits for at most one of them.
     writer: ProcessLocal<Mutex<()>>,
+    pub(crate) timer: StorageTimer,
 }
 
 /// The path of a file that is deleted with this value.
@@ -66,7 +67,7 @@ fn read_prefix(file: &File) -> io::Result<Vec<u8>> {
 
 impl FileStorage {
     fn new(path: PathBuf, access_path: PathBuf) -> Self {
-        Self { path, access_path, writer: ProcessLocal::new(Mutex::new(())) }
+        Self { path, access_path, writer: ProcessLocal::new(Mutex::new(())), timer: StorageTimer::default() }
     }
 
     fn open_index(&self) -> Self {
@@ -174,6 +175,7 @@ impl Storage for FileStorage {
     }
 
     fn load(&self) -> io::Result<Option<Vec<u8>>> {
+        let _operation = self.timer.start_operation();
         match File::open(&self.path) {
             // The index can lack access rights that the state has gained since. Its next write copies them.
             Err(cause)
@@ -186,6 +188,7 @@ impl Storage for FileStorage {
     }
 
     async fn compare_and_swap(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {
+        let _operation = self.timer.start_operation();
         self.create_directory()?;
         // The files of killed writers may have filled the disk.
         let temporary_file =
@@ -197,22 +200,30 @@ impl Storage for FileStorage {
     }
 
     fn flush_state(&self) -> io::Result<()> {
+        let _operation = self.timer.start_operation();
         flush_directory(self.get_directory())
     }
 
     fn load_index(&self) -> io::Result<Option<Vec<u8>>> {
+        let _operation = self.timer.start_operation();
         let index = self.open_index();
-        index
+        let bytes = index
             .load()
-            .map_err(|cause| io::Error::new(cause.kind(), format!("{}: {cause}", index.path.display())))
+            .map_err(|cause| io::Error::new(cause.kind(), format!("{}: {cause}", index.path.display())))?;
+        // Release 0.4.0 keeps the same record in its lock file.
+        Ok(bytes.or_else(|| read_prefix(&File::open(self.path.with_added_extension("lock")).ok()?).ok()))
     }
 
     async fn swap_index(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {
-        self.open_index().compare_and_swap(expected, bytes).await
+        let _operation = self.timer.start_operation();
+        let index = self.open_index();
+        // `expected` can be the lock file's bytes.
+        index.compare_and_swap(index.load()?.and(expected), bytes).await
     }
 
     /// A rename could remove the valid file of a later writer, and would hide the corruption from the next process.
     fn back_up_corruption(&self, corrupt_bytes: &[u8]) -> io::Result<()> {
+        let _operation = self.timer.start_operation();
         while let Some(file) = ignore_missing_file(File::open(&self.path))?
             && read_prefix(&file)? == corrupt_bytes
             && !self

@@ -25,6 +25,7 @@ mod file_storage;
 #[doc(hidden)]
 pub mod io;
 mod platform;
+mod storage_timer;
 
 #[doc(hidden)]
 pub use client::import_chain;

@@ -42,7 +42,8 @@ impl<'a> ReorgCheck<'a> {
         if stored.is_some_and(|stored| stored.proof.tip().hash == previous_tip.hash) {
             is_extended = verified.stored_tip_relation() == Some(StoredTipRelation::Extended);
         } else if !is_extended && previous_tip.height < consensus.get_stable_height(verified.tip().height) {
-            unasked_machines.extend(peers.list_answering_machines().into_iter().rev());
+            unasked_machines
+                .extend(peers.list_answering_machines().into_iter().rev().chain(peers.listed_entry));
         }
         Self { consensus, proof, previous, is_extended, unasked_machines }
     }

@@ -145,7 +145,7 @@ impl Exchanges {
         self.exchanges.get(&peer).map_or(ExchangeState::Closed, |exchange| exchange.state)
     }
 
-    fn list_pending_peers(&self) -> impl Iterator<Item = usize> {
+    pub(super) fn list_pending_peers(&self) -> impl Iterator<Item = usize> {
         self.exchanges.keys().copied().filter(|peer| self.get_state(*peer) == ExchangeState::Pending)
     }
 

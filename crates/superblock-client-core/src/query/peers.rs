@@ -16,6 +16,8 @@ pub struct QueryPeers<'a> {
     pub unreliable_peers: BTreeSet<usize>,
     /// Unless it is empty, no peer can be reached, and these WebSocket entries get the queries. Their denials prove nothing.
     pub entries: &'a [Endpoint],
+    /// A listed entry that has admitted the call. It is asked for proofs before the peers, and its denials prove nothing.
+    pub listed_entry: Option<Endpoint>,
 }
 
 impl QueryPeers<'_> {

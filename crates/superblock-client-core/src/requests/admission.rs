@@ -50,6 +50,14 @@ impl Tickets {
         self.lock_cookies().retain(|_, cookie| cookie.is_unused_ticket);
     }
 
+    /// Removes all but the unused ticket that is due first.
+    pub(crate) fn retain_earliest(&self) {
+        let mut cookies = self.lock_cookies();
+        let tickets = cookies.iter().filter(|(_, own)| own.is_unused_ticket);
+        let earliest = tickets.min_by_key(|(_, own)| own.due_time).map(|(machine, _)| *machine);
+        cookies.retain(|machine, _| Some(*machine) == earliest);
+    }
+
     /// Removes all tickets. They are bound to the client's address, so a network change makes them invalid.
     pub fn remove_all(&self) {
         self.lock_cookies().clear();

@@ -22,6 +22,8 @@ use crate::peers::PeerMemory;
 const MAGIC: &[u8] = b"SBWS";
 const INDEX_MAGIC: &[u8] = b"SBWI";
 const INDEX_VERSION: u8 = 1;
+/// That of a lock file whose state has held a send.
+pub(super) const LOCK_FILE_TAG: u8 = 2;
 /// The version that this release writes. It reads all earlier ones.
 pub const FORMAT_VERSION: u8 = 5;
 
@@ -82,6 +84,24 @@ pub(super) fn decode_index(bytes: &[u8], consensus: &Consensus) -> Option<Sends>
     check_network(genesis_hash, consensus).ok()?;
     let entries = send_ids.into_iter().map(|id| StoredSend::new(id, Vec::new())).collect();
     Some(Sends { entries, withdrawn_ids, removal_count, removals: Vec::new() })
+}
+
+/// Returns the newest send and the withdrawals that the lock file of release 0.4.0 records, if `state_bytes` are missing
+/// or are an earlier write of that release.
+///
+/// `lock_bytes` are a tag, two stamps that begin with the end of the last written states, the send's id, and the withdrawn ids.
+pub(super) fn decode_lock_file(lock_bytes: &[u8], state_bytes: Option<&[u8]>) -> Option<Sends> {
+    let ([stamps @ .., send_id], withdrawn_ids) =
+        lock_bytes.strip_prefix(&[LOCK_FILE_TAG])?.as_chunks::<32>().0.split_first_chunk::<3>()?;
+    let is_restored = |bytes: &[u8]| {
+        bytes.get(MAGIC.len()) == Some(&4) && stamps.iter().all(|stamp| !bytes.ends_with(&stamp[..8]))
+    };
+    let send_id = Some(Hash(*send_id)).filter(|id| *id != Hash::ZERO);
+    state_bytes.is_none_or(is_restored).then(|| Sends {
+        entries: send_id.into_iter().map(|id| StoredSend::new(id, Vec::new())).collect(),
+        withdrawn_ids: withdrawn_ids.iter().copied().map(Hash).collect(),
+        ..Sends::default()
+    })
 }
 
 pub(super) fn decode_state(bytes: &[u8], consensus: &Consensus) -> Result<(State, SendLedger), FormatError> {

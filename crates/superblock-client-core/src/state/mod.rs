@@ -20,7 +20,7 @@ pub(crate) use known_sends::KnownStableSends;
 pub(crate) use ledger::{LedgerChanges, SendLedger};
 pub(crate) use list_rules::{ListRequirement, ListRules};
 pub use notices::Reorg;
-pub(crate) use notices::TipNotice;
+pub(crate) use notices::{TipNotice, add_loss_id};
 pub use payment::{BlockId, SendStatus, SentPayment};
 pub(crate) use sends::{CapacityError, MAXIMUM_SEND_BYTES, MAXIMUM_SEND_COUNT, Sends};
 pub(crate) use signed_list::{ListPublisher, SignedList};

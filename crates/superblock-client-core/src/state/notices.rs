@@ -4,6 +4,21 @@ use serde::{Deserialize, Serialize};
 use superblock_chain::BlockReference;
 use superblock_proof::Proof;
 
+const LOSS_ID_PREFIX: &str = " (loss ";
+
+/// Returns the `state_recovery` for `cause`. `loss_id` distinguishes it from all others, so that no deferred erasure
+/// removes a later one.
+pub fn add_loss_id(cause: &str, loss_id: u32) -> String {
+    format!("{cause}{LOSS_ID_PREFIX}{loss_id})")
+}
+
+/// Returns false for a `state_recovery` of release 0.5.0.
+pub(super) fn has_loss_id(state_recovery: &str) -> bool {
+    state_recovery
+        .trim_end_matches(|character: char| matches!(character, '0'..='9' | ')'))
+        .ends_with(LOSS_ID_PREFIX)
+}
+
 /// Tells the wallet to confirm again every payment in a block above `common_block`. A new client repeats it
 /// unless a client that returned it has made another call or been closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

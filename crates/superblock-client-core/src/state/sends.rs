@@ -10,7 +10,7 @@ use super::{
     removal::{COUNT_PER_REMOVAL, Removal},
 };
 
-/// The most sends in a state, and also the most withdrawals, and the most records of removals.
+/// The most sends in a state, and also the most withdrawals.
 pub const MAXIMUM_SEND_COUNT: usize = 4096;
 /// The most bytes of transactions in a state.
 pub const MAXIMUM_SEND_BYTES: usize = 2 << 20;
@@ -107,7 +107,9 @@ impl Sends {
             self.removal_count = self.removal_count.saturating_add(COUNT_PER_REMOVAL);
             self.removals.push(Removal::new(id, self.removal_count));
         }
-        self.removals.drain(..self.removals.len().saturating_sub(MAXIMUM_SEND_COUNT));
+        // Release 0.5.0 takes these for withdrawals. When it repairs a state, it joins two such lists, and evicts the excess.
+        let maximum_count = MAXIMUM_SEND_COUNT.saturating_sub(self.withdrawn_ids.len()) / 2;
+        self.removals.drain(..self.removals.len().saturating_sub(maximum_count));
     }
 
     /// Evicts the oldest reported stable sends until one more with `byte_count` bytes fits.

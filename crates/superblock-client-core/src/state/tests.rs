@@ -182,6 +182,36 @@ fn evictions_and_resumptions_are_no_loss_but_their_rollback_is() {
 }
 
 #[test]
+fn repair_by_release_0_5_evicts_no_withdrawal() {
+    let mut sends = Sends::default();
+    sends.withdraw_send(create_id(0));
+    for _ in 0..2 * MAXIMUM_SEND_COUNT {
+        sends.withdraw_send(create_id(1));
+        sends.resume_send(create_id(1), &[0]).unwrap();
+    }
+    // That release reads the removals as withdrawals, and repeats those that a restored state lacks.
+    let mut restored = Sends { withdrawn_ids: vec![create_id(0)], ..Sends::default() };
+    sends.removals.iter().for_each(|removal| _ = restored.withdraw_send(removal.0));
+    assert!(restored.is_withdrawn(create_id(0)), "W65");
+}
+
+#[test]
+fn deferred_erasure_keeps_an_equal_state_recovery_of_release_0_5() {
+    let (consensus, state) = open_released_state();
+    let ledger =
+        SendLedger { state_recovery: Some("state file was deleted".to_owned()), ..SendLedger::default() };
+    let old_bytes = encode_state(&state, &ledger, &consensus);
+    let mut tracker = StateTracker::new(consensus, "state file".to_owned(), 7);
+    for _ in 0..2 {
+        tracker.handle_load(Some(&old_bytes), None).unwrap();
+        if tracker.has_unsaved_changes() {
+            tracker.finish_write(tracker.prepare_write(|_, _| ()).0);
+        }
+        assert!(tracker.stage_update(|ledger| ledger.state_recovery.take()).is_some(), "W66");
+    }
+}
+
+#[test]
 fn list_of_release_0_4_keeps_the_entries_of_the_network_file() {
     let text = include_str!("../../../superblock-cli/tests/fixtures/release-0.4.0/network.toml");
     let bytes = include_bytes!("../../../superblock-cli/tests/fixtures/release-0.4.0/peers.toml");

@@ -4,7 +4,11 @@ use superblock_chain::Consensus;
 
 use super::{
     FormatError, LedgerChanges, SendLedger, Sends, State,
-    format::{decode_index, decode_state, encode_index, encode_state, is_same_version},
+    format::{
+        LOCK_FILE_TAG, decode_index, decode_lock_file, decode_state, encode_index, encode_state,
+        is_same_version,
+    },
+    notices::{add_loss_id, has_loss_id},
 };
 
 /// Decodes what a driver loads, and encodes what it must store.
@@ -26,7 +30,7 @@ pub struct StateTracker {
     indexed_sends: Sends,
     /// Set if the last load did not bring valid contents, although there have been bytes.
     loss: Option<Loss>,
-    /// Distinguishes the `state_recovery` of the last loss from all others, so that no deferred erasure removes a later one.
+    /// That of the last `state_recovery`.
     loss_id: u32,
     /// What this client has learned, and the next write stores.
     unsaved: LedgerChanges,
@@ -39,7 +43,7 @@ pub struct Snapshot {
     /// Its chain is that of `ledger`.
     state: State,
     ledger: SendLedger,
-    /// Whether `ledger` has sends or withdrawals that `bytes` have lost.
+    /// Whether `ledger` has sends or withdrawals that `bytes` have lost, or a loss id that they lack.
     needs_save: bool,
     /// Until its write has finished, the ledger with the changes that had been staged at its start.
     staged_ledger: Option<SendLedger>,
@@ -82,11 +86,15 @@ impl StateTracker {
         bytes: Option<&[u8]>,
         index_bytes: Option<&[u8]>,
     ) -> Result<(), FormatError> {
-        let has_new_index = self.index_bytes.as_deref() != index_bytes;
+        let mut has_new_index = self.index_bytes.as_deref() != index_bytes;
         if has_new_index {
             self.index_bytes = index_bytes.map(<[u8]>::to_vec);
             self.indexed_sends =
                 index_bytes.and_then(|bytes| decode_index(bytes, &self.consensus)).unwrap_or_default();
+        }
+        if let Some(lock_bytes @ [LOCK_FILE_TAG, ..]) = index_bytes {
+            let sends = decode_lock_file(lock_bytes, bytes).unwrap_or_default();
+            has_new_index |= std::mem::replace(&mut self.indexed_sends, sends) != self.indexed_sends;
         }
         let old_loss = self.loss.take();
         let result = match bytes {
@@ -125,6 +133,10 @@ impl StateTracker {
             return Ok(());
         }
         let mut snapshot = self.snapshot.take().expect("it has `bytes` now");
+        if let Some(text) = snapshot.ledger.state_recovery.as_mut().filter(|text| !has_loss_id(text)) {
+            self.loss_id = self.loss_id.wrapping_add(1);
+            (*text, snapshot.needs_save) = (add_loss_id(text, self.loss_id), true);
+        }
         // Only the old snapshot has the bytes of a lost send, so it comes first.
         for earlier in old_snapshot.iter().map(|old| &old.ledger.sends).chain([&self.indexed_sends]) {
             if snapshot.ledger.sends.restore_lost_records(earlier) {
@@ -139,11 +151,11 @@ impl StateTracker {
 
     /// Returns the `state_recovery` for a `corruption` with this cause, or else for a deletion or a rollback.
     fn describe_loss(&self, corruption: Option<&str>) -> String {
-        let Self { storage_name, loss_id, .. } = self;
-        match corruption {
-            Some(cause) => format!("{storage_name} was corrupt: {cause} (loss {loss_id})"),
-            None => format!("{storage_name} was deleted or replaced by an older copy (loss {loss_id})"),
-        }
+        let cause = match corruption {
+            Some(cause) => format!("{} was corrupt: {cause}", self.storage_name),
+            None => format!("{} was deleted or replaced by an older copy", self.storage_name),
+        };
+        add_loss_id(&cause, self.loss_id)
     }
 
     /// Returns the last valid state.

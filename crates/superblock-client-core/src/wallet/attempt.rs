@@ -7,6 +7,7 @@ use superblock_proof::Proof;
 
 use super::{
     ClientError, Flag, PeerSummary, Phase, Platform, Progress, Session, SyncReport, VerifiedTip, Wallet,
+    progress::OutageWatch,
     queries::Queries,
     state_cache::StateCache,
     sync_run::{CallContext, SyncRun},
@@ -33,8 +34,7 @@ pub(super) struct Call<'a> {
     pub(super) hides_sends: bool,
     /// Those of a follower, which does not see the reports of the client's other calls.
     pub(super) known_sends: Option<&'a KnownStableSends>,
-    /// The sync ends after this time if no peer has answered.
-    pub(super) silence_limit: Option<Duration>,
+    pub(super) outage_watch: Option<&'a OutageWatch>,
 }
 
 pub(super) struct AttemptResult<P: Platform> {
@@ -130,7 +130,7 @@ impl<P: Platform> Wallet<P> {
                 let mut run = self.start_sync(list, &state, context, deadline);
                 run.interruption = interruption.clone();
                 let outcome = self
-                    .run_sync(&mut run, &mut state, context, deadline, call.silence_limit, &mut progress)
+                    .run_sync(&mut run, &mut state, context, deadline, call.outage_watch, &mut progress)
                     .await;
                 Decision { run, outcome, time: self.get_time() }
             }
@@ -202,6 +202,9 @@ impl<P: Platform> Attempt<'_, P> {
         );
         let peers = QueryPeers {
             entries: &outcome.query_entries,
+            listed_entry: outcome.entry.filter(|entry| {
+                outcome.query_entries.is_empty() && run.candidates.get_entry_indexes().contains(&entry.peer)
+            }),
             ..queries.select_peers(&outcome.peers, &state.peer_memory)
         };
         let tracked_sends =

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use superblock_chain::Hash;
-use superblock_wire::{Challenge, EntryAddress};
+use superblock_wire::Challenge;
 
 use super::{
     BlockCheck, BlocksReport, ClientError, Flag, PaymentReport, PaymentsReport, Platform, SyncReport, Wallet,
     attempt::{AttemptResult, Call},
+    create_generator,
     evidence::CallEvidence,
     sync_run::CallContext,
 };
@@ -24,14 +26,14 @@ pub(super) const MAXIMUM_SUSPENSION_RESTARTS: usize = 2;
 const MAXIMUM_LIST_RESTARTS: usize = 3;
 /// A call repeats its queries at most this many times, because their claims have ruled out its tip.
 const MAXIMUM_CLAIM_RESTARTS: usize = 3;
+/// A longer ticket is the word of a few machines, which may all be hostile.
+const MAXIMUM_RETRY_DELAY: Duration = Duration::from_secs(120);
 
 pub(super) struct CallResult {
     pub(super) sync: SyncReport,
     pub(super) search_results: SearchResults,
     /// Those of the monitors, for a follower's polls.
     pub(super) challenges: Vec<Challenge>,
-    /// Unless it is empty, a follower polls these instead of the peers.
-    pub(super) websocket_entries: Vec<EntryAddress>,
 }
 
 impl<P: Platform> Wallet<P> {
@@ -100,6 +102,16 @@ impl<P: Platform> Wallet<P> {
         Ok(BlocksReport { blocks: blocks.iter().map(check_block).collect(), sync })
     }
 
+    /// Returns the `retry_after` of a call whose earliest ticket is due after `delay`. If that is too long to believe, the
+    /// retry comes earlier, keeps only that ticket, and so asks other machines.
+    pub(super) fn limit_retry_delay(&self, delay: Duration) -> Duration {
+        if delay <= MAXIMUM_RETRY_DELAY {
+            return delay;
+        }
+        self.tickets.retain_earliest();
+        MAXIMUM_RETRY_DELAY.mul_f64(create_generator().random_range(0.5..1.0))
+    }
+
     pub(super) async fn run_call(
         &self,
         call: Call<'_>,
@@ -114,7 +126,6 @@ impl<P: Platform> Wallet<P> {
                 sync: report,
                 search_results: SearchResults::default(),
                 challenges: Vec::new(),
-                websocket_entries: Vec::new(),
             });
         };
         state_cache.known_sends.remove_sends(&std::mem::take(&mut self.lock_own_notices().send_ids));
@@ -176,6 +187,7 @@ impl<P: Platform> Wallet<P> {
             self.stage_update(|ledger| state_cache.known_sends.record_report(ledger, &report.sends));
             self.take_notices(&mut report, proof.as_ref(), &state_cache.known_sends, deadline);
             state_cache.reported_proof = proof.or(state_cache.reported_proof.take());
+            report.retry_after = report.retry_after.map(|delay| self.limit_retry_delay(delay));
             (report.byte_count, report.queued_duration) = (byte_count, queued_duration);
             report.list_version = report.list_version.max(self.get_list_rules().get_shipped_version());
             report.elapsed = self.get_time().saturating_sub(start);
@@ -183,12 +195,6 @@ impl<P: Platform> Wallet<P> {
                 sync: report,
                 search_results,
                 challenges: context.evidence.list_challenges(),
-                websocket_entries: match &state_cache.state {
-                    state if state.prefers_websocket => {
-                        self.get_list_rules().select_list(state).roles.list_websocket_entries()
-                    }
-                    _ => Vec::new(),
-                },
             });
         }
     }

@@ -19,7 +19,8 @@ use crate::{
 };
 
 impl<P: Platform> Wallet<P> {
-    /// Runs `offer` for a call that began at the clock reading `start`, and fills in what the peers answered.
+    /// Runs `offer` for a call that began at the clock reading `start`, and fills in what the peers answered. Returns the
+    /// call's deadline, which a suspension renews.
     pub(super) async fn deliver_offer(
         &self,
         offer: &mut Offer,
@@ -27,10 +28,10 @@ impl<P: Platform> Wallet<P> {
         report: &mut SendReport,
         start: Duration,
         timeout: Duration,
-    ) {
+    ) -> Duration {
         // The bindings rely on this where the runtime has no I/O driver.
         if timeout.is_zero() {
-            return;
+            return start;
         }
         let mut state = self.read_state(timeout).await;
         let rules = self.get_list_rules();
@@ -124,6 +125,7 @@ impl<P: Platform> Wallet<P> {
             .create_monitor()
             .diagnose_network(self.get_time().saturating_sub(start))
             .filter(|_| offer.receipts.is_empty() && restart_count == 0 && report.reason.is_none());
+        deadline
     }
 
     /// Asks the peers of the network file for a newer list than the stored `list`, as an undecided sync does: an

@@ -1,23 +1,23 @@
 //! Repeated syncs while the wallet is open.
 //!
-//! Between two syncs the follower polls one peer per interval. A poll starts the next sync, and its
+//! Between two syncs the follower polls one machine per interval. A poll starts the next sync, and its
 //! claim stands in that sync. So a false one costs time, bytes or one refusal, and never gives a tip.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use futures_lite::future::or;
-use rand::{Rng, seq::IndexedRandom};
+use rand::Rng;
 use superblock_chain::BlockReference;
-use superblock_wire::{Challenge, EntryAddress, NonceSeed, PublicKey};
+use superblock_wire::Challenge;
 
 use super::{
-    ClientError, Flag, FollowUpdate, Platform, Session, SyncReport, Wallet, Watchlist, attempt::Call,
-    call::CallResult, create_generator, queries::Queries,
+    ClientError, Flag, FollowUpdate, Platform, SyncReport, Wallet, Watchlist, attempt::Call,
+    call::CallResult, create_generator, polls::Poller, progress::OutageWatch, report::draw_retry_delay,
 };
 use crate::{
-    query::{Announcement, PaymentStatus, Poll, SHORT_QUERY_TIMEOUT, SearchRequest, SearchScope},
+    query::{Announcement, PaymentStatus, SearchRequest, SearchScope},
     state::{KnownStableSends, SentPayment},
-    sync::{PeerOutcome, Transport, UndecidedReason},
+    sync::{PeerOutcome, UndecidedReason},
 };
 
 /// Bounds the load that a mistaken interval puts on the peers.
@@ -30,8 +30,10 @@ const OFFLINE_SYNC_PERIOD: Duration = Duration::from_secs(900);
 const MISSED_POLL_LIMIT: u32 = 3;
 /// That sync ends after so long without an answer. The polls that follow it detect the end of the outage.
 const OUTAGE_SILENCE_LIMIT: Duration = Duration::from_secs(19);
-/// A peer whose poll started a needless sync is not polled for so long.
-const FALSE_POLL_PENALTY: Duration = Duration::from_secs(600);
+/// The longest time between two refusals of idle nodes, unless the interval is longer. No poll shows the end of their cause.
+const REFUSAL_SYNC_PERIOD: Duration = Duration::from_secs(5);
+/// That time is longer if the refusals would take more bytes a second than this.
+const REFUSAL_BYTE_RATE: u64 = 4000;
 
 /// Reports new tips and watched payments. Each tip comes from a whole sync with newly drawn peers, and one
 /// runs every minute, so no peer can hold the wallet on an old tip by keeping silent.
@@ -47,17 +49,11 @@ pub struct Follower<P: Platform> {
     last_tip: Option<BlockReference>,
     /// The undecided syncs in a row.
     failure_count: u32,
-    /// The peers of the last sync that may be polled.
-    poll_peers: Vec<EntryAddress>,
-    /// Those that the monitors gave to the last sync.
-    challenges: Vec<Challenge>,
-    missed_poll_count: u32,
+    poller: Poller,
     /// The syncs and polls in a row that have found the nodes busy. Each doubles the time to the next poll.
     busy_count: u32,
     /// The poll that started the next sync.
     announcement: Option<Announcement>,
-    /// The peers that are not polled, each until a clock reading.
-    penalties: HashMap<PublicKey, Duration>,
     /// The sends of the last sync that it did not find stable.
     last_sends: Vec<SentPayment>,
     known_sends: KnownStableSends,
@@ -75,27 +71,6 @@ fn compute_poll_time(client: &Wallet<impl Platform>, interval: Duration, busy_co
     compute_wake_time(client, delay)
 }
 
-impl<P: Platform> Wallet<P> {
-    /// Returns `None` if `peer`, the only one of `session`, does not answer.
-    async fn poll_peer(
-        &self,
-        peer: &EntryAddress,
-        session: &mut P::Session,
-        interruption: &Flag,
-        challenges: Vec<Challenge>,
-    ) -> Option<Announcement> {
-        let mut queries = Queries::new(self, session, Duration::MAX, interruption)
-            .with_state(&self.get_state_cache().lock().await.state);
-        if queries.transport == Transport::Datagrams && peer.websocket.is_none() {
-            queries.deadline = self.get_time() + SHORT_QUERY_TIMEOUT;
-        }
-        let mut poll = Poll::new(NonceSeed { salt: create_generator().random(), challenges });
-        let _ = queries.run_handler(&mut poll).await;
-        let announcement = poll.finish(&self.network.consensus, &peer.node)?;
-        Some(Announcement { is_from_entry: peer.websocket.is_some(), ..announcement })
-    }
-}
-
 impl<P: Platform> Follower<P> {
     /// Returns a follower that looks for a new tip every `interval`. `timeout` limits each sync.
     pub fn new(client: Arc<Wallet<P>>, interval: Duration, timeout: Duration) -> Self {
@@ -109,12 +84,9 @@ impl<P: Platform> Follower<P> {
             next_poll_time: Duration::MAX,
             last_tip: None,
             failure_count: 0,
-            poll_peers: Vec::new(),
-            challenges: Vec::new(),
-            missed_poll_count: 0,
+            poller: Poller::default(),
             busy_count: 0,
             announcement: None,
-            penalties: HashMap::new(),
             last_sends: Vec::new(),
             byte_count: 0,
         }
@@ -133,7 +105,7 @@ impl<P: Platform> Follower<P> {
 
     /// Returns the bytes of all its finished syncs and polls, also those that gave no update.
     pub fn count_bytes(&self) -> u64 {
-        self.byte_count
+        self.byte_count + self.poller.byte_count
     }
 
     /// Like [`Self::wait_for_payments`], for a wallet that watches none.
@@ -154,15 +126,21 @@ impl<P: Platform> Follower<P> {
             self.known_sends.remove_sends(&restored_send_ids);
             let payments: Vec<_> = entries.iter().map(|(id, entry)| (*id, entry.block)).collect();
             let proven_blocks: Vec<_> = entries.values().filter_map(|entry| entry.proven_block).collect();
-            let is_repeated = entries.values().all(|entry| {
-                entry.block.is_some()
-                    || matches!(entry.status, Some(PaymentStatus::NotFound | PaymentStatus::Pending))
-            });
-            let has_pending = entries.values().any(|entry| entry.status == Some(PaymentStatus::Pending));
-            let scope = match (is_repeated, has_pending) {
-                (false, _) => SearchScope::AllPeers,
-                (true, false) => SearchScope::Sample,
-                (true, true) => SearchScope::ExtendedSample,
+            // Any one peer may be the only honest one, so a sample cannot deny a watched payment.
+            let statuses = Vec::from_iter(
+                entries.values().filter(|entry| entry.block.is_none()).map(|entry| entry.status),
+            );
+            let scope = if statuses.is_empty() {
+                SearchScope::Sample
+            } else if statuses.iter().all(|status| *status == Some(PaymentStatus::Pending)) {
+                SearchScope::ExtendedSample
+            } else {
+                SearchScope::AllPeers
+            };
+            let has_new_outage = self.last_tip.is_some() && self.poller.missed_count >= MISSED_POLL_LIMIT;
+            let outage_watch = OutageWatch {
+                silence_limit: has_new_outage.then_some(OUTAGE_SILENCE_LIMIT),
+                ..OutageWatch::default()
             };
             let call = Call {
                 search: SearchRequest {
@@ -174,13 +152,38 @@ impl<P: Platform> Follower<P> {
                 hides_sends: false,
                 known_sends: Some(&self.known_sends),
                 announcement: self.announcement.as_ref(),
-                silence_limit: (self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT)
-                    .then_some(OUTAGE_SILENCE_LIMIT),
+                outage_watch: Some(&outage_watch),
             };
-            let result = self.client.run_call(call, self.timeout).await;
+            // The repeats of an unanswered sync become rare, so a poll notices the end of an outage first. Once the nodes
+            // are busy, an overload is the likelier cause of silence.
+            let state = (self.announcement.is_none() && self.busy_count == 0)
+                .then(|| Some(self.client.get_state_cache().try_lock()?.state.clone()))
+                .flatten();
+            let outage_end = async {
+                if let Some(state) = state {
+                    let sync_answer = async {
+                        outage_watch.first_answer.wait_until_set().await;
+                        None
+                    };
+                    let poll_answer = async {
+                        Some(self.poller.wait_for_answer(&self.client, &state, self.interval).await)
+                    };
+                    if let Some(announcement) = or(sync_answer, poll_answer).await {
+                        return Err(announcement);
+                    }
+                }
+                pending().await
+            };
+            let result =
+                match or(async { Ok(self.client.run_call(call, self.timeout).await) }, outage_end).await {
+                    Ok(result) => result,
+                    Err(announcement) => {
+                        self.announcement = Some(announcement);
+                        continue;
+                    }
+                };
             self.next_sync_time = compute_wake_time(&self.client, self.interval);
-            let CallResult { sync, search_results, challenges, websocket_entries } = result?;
-            self.challenges = challenges;
+            let CallResult { mut sync, search_results, challenges } = result?;
             self.byte_count += sync.byte_count;
             let (payments, events, has_new_status) =
                 self.watchlist.apply_search_results(&entries, &search_results);
@@ -188,7 +191,7 @@ impl<P: Platform> Follower<P> {
                 .result
                 .as_ref()
                 .map_or(true, |verified| Some(verified.tip) != self.last_tip || verified.reorg.is_some());
-            self.schedule_sync(&sync, websocket_entries);
+            self.schedule_sync(&mut sync, challenges);
             self.client.stage_update(|ledger| self.known_sends.record_report(ledger, &sync.sends));
             let has_changed_send = sync.sends != self.last_sends;
             self.last_sends = sync.sends.iter().filter(|send| !send.is_stable).copied().collect();
@@ -206,47 +209,48 @@ impl<P: Platform> Follower<P> {
         }
     }
 
-    fn schedule_sync(&mut self, report: &SyncReport, mut websocket_entries: Vec<EntryAddress>) {
+    /// Sets the times of the next sync and poll, and the `retry_after` of `report` to the time before which neither starts.
+    fn schedule_sync(&mut self, report: &mut SyncReport, challenges: Vec<Challenge>) {
         let (tip, now) = (report.result.as_ref().ok().map(|verified| verified.tip), self.client.get_time());
-        if let Some(key) = self.announcement.take().map(|announcement| announcement.peer.key) {
-            // A peer that is catching up, or that another one kept from winning, has polled truthfully.
-            let is_blameless = report.peers.iter().any(|peer| {
-                peer.peer.key == key && matches!(peer.outcome, PeerOutcome::Syncing | PeerOutcome::Undecided)
-            });
-            if tip.map_or(!is_blameless, |tip| Some(tip) == self.last_tip) {
-                self.penalties.insert(key, now + FALSE_POLL_PENALTY);
-            }
-        }
-        self.penalties.retain(|_, end_time| now < *end_time);
+        let is_false = |Announcement { peer: polled, work, .. }: &Announcement| match tip {
+            Some(tip) => Some(tip) == self.last_tip && *work > tip.work,
+            None => report.peers.iter().any(|peer| {
+                peer.peer.key == polled.key
+                    && matches!(peer.outcome, PeerOutcome::Silent | PeerOutcome::WrongReply)
+            }),
+        };
+        let false_key = self.announcement.take().filter(is_false).map(|announcement| announcement.peer.key);
+        self.poller.record_sync(report, challenges, false_key, now);
         let is_overloaded = report.result == Err(UndecidedReason::Overloaded);
         let is_busy = is_overloaded || !report.queued_duration.is_zero();
         self.busy_count = if is_busy { self.busy_count.saturating_add(1) } else { 0 };
         let is_offline =
-            tip.is_none() && !is_overloaded && !report.peers.is_empty() && report.count_answered_peers() == 0;
+            tip.is_none() && !is_busy && report.count_answered_peers() == 0 && !report.is_attested;
+        let refusal_period = match &mut report.retry_after {
+            Some(retry_after) if !is_busy => {
+                *retry_after = draw_retry_delay();
+                Duration::from_secs(report.byte_count / REFUSAL_BYTE_RATE)
+                    .clamp(REFUSAL_SYNC_PERIOD, SYNC_PERIOD)
+            }
+            _ => SYNC_PERIOD,
+        };
         let factor = 2_u32.saturating_pow(self.failure_count);
         let delay = match tip {
             Some(_) => SYNC_PERIOD,
             // The retry uses the ticket.
             None if is_overloaded => Duration::ZERO,
             None if is_offline => SYNC_PERIOD.saturating_mul(factor).min(OFFLINE_SYNC_PERIOD),
-            None => self.interval.saturating_mul(factor).min(SYNC_PERIOD),
-        };
-        let peers = report.peers.iter().filter(|peer| {
-            let is_current = matches!(peer.outcome, PeerOutcome::Agreed | PeerOutcome::Behind);
-            (is_offline || is_current) && !self.penalties.contains_key(&peer.peer.key)
-        });
-        self.poll_peers = if websocket_entries.is_empty() {
-            peers.map(|peer| peer.peer.clone().into()).collect()
-        } else {
-            websocket_entries.retain(|entry| !self.penalties.contains_key(&entry.node.key));
-            websocket_entries
+            None => self.interval.saturating_mul(factor).min(refusal_period),
         };
         self.failure_count = if tip.is_some() { 0 } else { self.failure_count.saturating_add(1) };
-        (self.last_tip, self.missed_poll_count) = (tip, 0);
+        self.last_tip = tip;
         self.next_sync_time = compute_wake_time(&self.client, delay.max(self.interval));
-        let needs_polls = delay > self.interval && !self.poll_peers.is_empty();
-        self.next_poll_time = if needs_polls {
-            compute_poll_time(&self.client, self.interval, self.busy_count)
+        self.next_poll_time = if is_offline && report.retry_after.is_some() {
+            // The last poll can be an interval ago already.
+            now + self.interval.saturating_sub(REFUSAL_SYNC_PERIOD).min(SYNC_PERIOD)
+        } else if delay > self.interval && tip.is_some() {
+            let doubling_count = self.busy_count.max(self.poller.false_count.saturating_sub(1));
+            compute_poll_time(&self.client, self.interval, doubling_count)
         } else {
             Duration::MAX
         };
@@ -268,17 +272,9 @@ impl<P: Platform> Follower<P> {
                     return None;
                 }
                 self.next_poll_time = compute_poll_time(client, self.interval, self.busy_count);
-                let peer = self
-                    .poll_peers
-                    .choose(&mut create_generator())
-                    .expect("a poll is scheduled only with peers");
-                let mut session = match peer.as_direct_address() {
-                    Some(address) => client.create_session(std::slice::from_ref(address), Vec::new()),
-                    None => client.create_session(&[], vec![peer.clone()]),
-                };
-                let announcement =
-                    client.poll_peer(peer, &mut session, &interruption, self.challenges.clone()).await;
-                self.byte_count += session.count_bytes();
+                let state = client.get_state_cache().lock().await.state.clone();
+                let verified_work = self.last_tip.map(|tip| tip.work);
+                let announcement = self.poller.run_poll(client, &state, verified_work, &interruption).await;
                 // Once the nodes are busy, an overload is the likelier cause of silence.
                 if announcement.as_ref().map_or(self.busy_count > 0, |announcement| announcement.is_busy) {
                     self.busy_count = self.busy_count.saturating_add(1);
@@ -287,16 +283,11 @@ impl<P: Platform> Follower<P> {
                     self.next_poll_time = compute_wake_time(client, self.interval);
                 }
                 let Some(announcement) = announcement else {
-                    if interruption.is_set() {
-                        return None;
-                    }
-                    self.missed_poll_count = self.missed_poll_count.saturating_add(1);
-                    if self.last_tip.is_some() && self.missed_poll_count >= MISSED_POLL_LIMIT {
+                    if self.last_tip.is_some() && self.poller.missed_count >= MISSED_POLL_LIMIT {
                         return None;
                     }
                     continue;
                 };
-                self.missed_poll_count = 0;
                 if self.last_tip.is_none_or(|tip| announcement.work > tip.work) {
                     return Some(announcement);
                 }

@@ -22,6 +22,7 @@ mod forks;
 mod notices;
 mod peer_list;
 mod platform;
+mod polls;
 mod process_local;
 mod progress;
 mod queries;

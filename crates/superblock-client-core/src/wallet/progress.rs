@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use superblock_wire::datagram::DatagramReply;
 
-use super::{NetworkFailure, NetworkMonitor, Phase, Platform, Progress, Wallet};
+use super::{Flag, NetworkFailure, NetworkMonitor, Phase, Platform, Progress, Wallet};
 use crate::{
     query::QUERY_TIMEOUT,
     sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
@@ -29,6 +29,15 @@ impl ListFallback {
     }
 }
 
+/// How a follower treats a sync that no machine answers.
+#[derive(Default)]
+pub(super) struct OutageWatch {
+    /// The sync ends after so long without an answer.
+    pub(super) silence_limit: Option<Duration>,
+    /// The sync sets it.
+    pub(super) first_answer: Flag,
+}
+
 /// Reports the progress of `machine` after each message, and ends it if the call has better use for the time.
 pub(super) struct ProgressMachine<'a, P: Platform, M> {
     pub(super) client: &'a Wallet<P>,
@@ -38,9 +47,15 @@ pub(super) struct ProgressMachine<'a, P: Platform, M> {
     /// Whether any datagram has been answered, such as a probe.
     pub(super) has_reply: &'a mut bool,
     pub(super) list_fallback: ListFallback,
-    pub(super) silence_limit: Option<Duration>,
+    pub(super) outage_watch: Option<&'a OutageWatch>,
     /// The time of the last input.
     pub(super) now: Duration,
+}
+
+impl<P: Platform, M> ProgressMachine<'_, P, M> {
+    fn get_silence_limit(&self) -> Option<Duration> {
+        self.outage_watch?.silence_limit
+    }
 }
 
 impl<P: Platform, M: NetworkMonitor> StateMachine for ProgressMachine<'_, P, M> {
@@ -54,7 +69,8 @@ impl<P: Platform, M: NetworkMonitor> StateMachine for ProgressMachine<'_, P, M> 
             Input::Datagram(bytes) | Input::Message(_, bytes) => bytes.len(),
             _ => 0,
         };
-        let is_silent = self.silence_limit.is_some_and(|limit| now >= limit && !self.monitor.has_answer());
+        let is_silent =
+            self.get_silence_limit().is_some_and(|limit| now >= limit && !self.monitor.has_answer());
         if is_silent || (now >= self.list_fallback.time && self.list_fallback.is_due(self.machine)) {
             self.machine.shorten_deadline(now);
         }
@@ -64,6 +80,9 @@ impl<P: Platform, M: NetworkMonitor> StateMachine for ProgressMachine<'_, P, M> 
         let expected_wait = self.machine.get_expected_wait();
         if self.progress.answered_peer_count > 0 || expected_wait.is_some() {
             self.monitor.record_answer();
+        }
+        if let Some(watch) = self.outage_watch.filter(|_| *self.has_reply || self.monitor.has_answer()) {
+            watch.first_answer.set();
         }
         // After a wait, the peers need their usual time.
         if let Some(wait) = expected_wait {
@@ -94,7 +113,7 @@ impl<P: Platform, M: NetworkMonitor> StateMachine for ProgressMachine<'_, P, M> 
     }
 
     fn poll_timeout(&self) -> Duration {
-        let times = self.silence_limit.into_iter().chain([self.list_fallback.time]);
+        let times = self.get_silence_limit().into_iter().chain([self.list_fallback.time]);
         times.filter(|time| self.now < *time).fold(self.machine.poll_timeout(), Duration::min)
     }
 

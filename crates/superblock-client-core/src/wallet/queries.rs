@@ -79,6 +79,7 @@ impl<'a, P: Platform> Queries<'a, P> {
             },
             unreliable_peers: memory.list_unreliable_peers(&list.peers, unix_time, has_answered),
             entries: &[],
+            listed_entry: None,
         }
     }
 

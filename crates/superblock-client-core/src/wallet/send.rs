@@ -3,12 +3,16 @@
 use std::{future::pending, io, time::Duration};
 
 use futures_lite::future::{or, zip};
+use rand::Rng;
 use superblock_chain::{Hash, Transaction};
 
-use super::{ClientError, Flag, Platform, SendReport, Wallet, report::draw_retry_delay};
+use super::{
+    ClientError, Flag, Platform, SendReport, Storage, Wallet, create_generator, report::draw_retry_delay,
+    writes::STORAGE_GRACE_PERIOD,
+};
 use crate::{
     query::{Offer, UploadPermission},
-    state::{SendStatus, Sends},
+    state::{SendLedger, SendStatus, Sends, add_loss_id},
 };
 
 /// The optional settings of one send. Fields are added over time, so end each literal with `..SendOptions::default()`.
@@ -75,9 +79,16 @@ impl<P: Platform> Wallet<P> {
         options: SendOptions,
         cancellation: impl Future<Output = ()>,
     ) -> Result<Option<SendReport>, ClientError> {
-        let (start, cancelled) = (self.get_time(), Flag::default());
-        let send = self.store_and_deliver(bytes, start, timeout, options, &cancelled);
-        let result = cancelled.set_on_event(cancellation, send).await;
+        let (start, cancelled, grace_end) = (self.get_time(), Flag::default(), Flag::default());
+        let send = self.store_and_deliver(bytes, start, timeout, options, &cancelled, &grace_end);
+        let grace_period = async {
+            cancellation.await;
+            cancelled.set();
+            if P::Storage::IS_ASYNCHRONOUS {
+                self.platform.sleep(STORAGE_GRACE_PERIOD).await;
+            }
+        };
+        let result = grace_end.set_on_event(grace_period, send).await;
         // The app's runtime can discard the outcome of a cancelled call, so its notices are left to the next result.
         if cancelled.is_set() && !matches!(result, Err(ClientError::Transaction(_))) {
             self.stage_notice_if_unstored(compute_transaction_id(bytes));
@@ -89,7 +100,7 @@ impl<P: Platform> Wallet<P> {
             return Ok(None);
         }
         report.retry_after = (report.accepted_peer_count == 0 && !report.is_withdrawn)
-            .then(|| report.retry_after.unwrap_or_else(draw_retry_delay));
+            .then(|| report.retry_after.map_or_else(draw_retry_delay, |delay| self.limit_retry_delay(delay)));
         report.elapsed = self.get_time().saturating_sub(start);
         Ok(Some(report))
     }
@@ -109,11 +120,18 @@ impl<P: Platform> Wallet<P> {
 
     /// Gives the next result `state_recovery`, unless the cancelled send with `id` is stored or withdrawn.
     fn stage_notice_if_unstored(&self, id: Hash) {
-        self.stage_notices(|ledger| {
+        let loss_id = create_generator().random();
+        let add_notice = move |ledger: &mut SendLedger| {
             if !ledger.sends.has_record(id) {
-                ledger.state_recovery = Some(format!("the cancelled send {id} could not be stored"));
+                let cause = format!("the cancelled send {id} could not be stored");
+                ledger.state_recovery = Some(add_loss_id(&cause, loss_id));
             }
-        });
+        };
+        match &self.store {
+            // The send's write can outlast its call.
+            Some(store) if P::Storage::IS_ASYNCHRONOUS => store.stage_after_writes(add_notice),
+            _ => self.stage_notices(add_notice),
+        }
     }
 
     /// Runs a send that began at the clock reading `start`. The report lacks its notice and its durations.
@@ -124,6 +142,7 @@ impl<P: Platform> Wallet<P> {
         timeout: Duration,
         SendOptions { is_first_attempt }: SendOptions,
         cancelled: &Flag,
+        grace_end: &Flag,
     ) -> Result<SendReport, ClientError> {
         let transaction = Transaction(bytes.to_vec());
         transaction.check_size().map_err(ClientError::Transaction)?;
@@ -132,6 +151,7 @@ impl<P: Platform> Wallet<P> {
         let store = move |sends: &mut Sends| Ok(sends.begin_attempt(id, &bytes, unix_time)?);
         let (mut offer, mut report) = (Offer::new(vec![transaction], false), SendReport::new(id));
         let [write_request, write_end, delivery_end] = [(); 3].map(|()| Flag::default());
+        let mut last_deadline = deadline;
         let check_upload = self.create_upload_check();
         let request_permission = |ids: &[Hash]| {
             write_request.set();
@@ -145,7 +165,8 @@ impl<P: Platform> Wallet<P> {
                 write_end.wait_until_set().await;
             }
             if is_first_attempt || self.stage_update(|ledger| ledger.sends.find_send(id).is_some()) {
-                self.deliver_offer(&mut offer, &request_permission, &mut report, start, timeout).await;
+                last_deadline =
+                    self.deliver_offer(&mut offer, &request_permission, &mut report, start, timeout).await;
             }
         };
         let cancellable_delivery = async {
@@ -157,7 +178,7 @@ impl<P: Platform> Wallet<P> {
             or(write_request.wait_until_set(), delivery_end.wait_until_set()).await;
             (write_request.is_set() || cancelled.is_set()).then_some(())?;
             let write = self.update_sends(deadline, store);
-            let result = self.wait_for_storage(cancelled.wait_until_set(), write).await.flatten();
+            let result = self.wait_for_storage(grace_end.wait_until_set(), write).await.flatten();
             write_end.set();
             Some(result)
         };
@@ -187,7 +208,8 @@ impl<P: Platform> Wallet<P> {
         });
         let save_result = match write_result {
             Some(Ok(())) => {
-                self.wait_for_storage(cancelled.wait_until_set(), self.update_sends(deadline, |_| ())).await
+                self.wait_for_storage(grace_end.wait_until_set(), self.update_sends(last_deadline, |_| ()))
+                    .await
             }
             write_result => write_result.unwrap_or(Ok(())),
         };

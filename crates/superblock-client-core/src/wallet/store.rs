@@ -188,6 +188,20 @@ impl<S: Storage> Store<S> {
             .run_write_now(check_deadline, async move || _ = store.update_contents(check, &update).await);
     }
 
+    /// Like [`Self::stage_update`], once the earlier writes have ended. It then tries to store any change.
+    pub(crate) fn stage_after_writes(
+        self: &Arc<Self>,
+        update: impl FnOnce(&mut SendLedger) + Send + 'static,
+    ) {
+        let (store, check_deadline): (_, DeadlineCheck) = (self.clone(), Arc::new(|| Ok(())));
+        self.storage.clone().run_write_now(check_deadline.clone(), async move || {
+            store.stage_update(update);
+            if store.has_unsaved_changes() {
+                let _ = store.update_contents(check_deadline, &|_, _| ()).await;
+            }
+        });
+    }
+
     /// Applies the unsaved changes and `update` to the current contents, so that no process can undo another's change.
     /// After an error, later reads show the update if the storage has it.
     #[expect(clippy::await_holding_lock, reason = "the guard is dropped before the await")]

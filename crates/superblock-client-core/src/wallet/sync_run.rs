@@ -11,7 +11,7 @@ use superblock_wire::{
 use super::{
     Flag, Platform, Progress, Session, Wallet, create_generator,
     evidence::CallEvidence,
-    progress::{ListFallback, ProgressMachine},
+    progress::{ListFallback, OutageWatch, ProgressMachine},
     queries::Queries,
 };
 use crate::{
@@ -51,7 +51,7 @@ pub(super) struct SyncRun<P: Platform> {
     pub(super) session: P::Session,
     pub(super) interruption: Flag,
     pub(super) list: PeerList,
-    candidates: CandidateList,
+    pub(super) candidates: CandidateList,
     /// Whether any datagram has been answered, such as a probe.
     has_reply: bool,
     /// A clock reading.
@@ -116,7 +116,7 @@ impl<P: Platform> Wallet<P> {
         state: &mut State,
         context: &mut CallContext,
         deadline: Duration,
-        silence_limit: Option<Duration>,
+        outage_watch: Option<&OutageWatch>,
         progress: &mut Progress,
     ) -> SyncOutcome {
         let SyncRun { session, interruption, list, candidates, has_reply, .. } = run;
@@ -135,7 +135,7 @@ impl<P: Platform> Wallet<P> {
             monitor,
             has_reply,
             list_fallback,
-            silence_limit,
+            outage_watch,
             now: Duration::ZERO,
         };
         let portal_probe = session.probe_portal();

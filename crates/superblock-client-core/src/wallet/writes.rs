@@ -18,8 +18,8 @@ use crate::{
 
 /// A call with a strict timeout waits at least so long for other writers.
 const MINIMUM_WRITE_WAIT: Duration = Duration::from_millis(250);
-/// A call waits so long for an asynchronous storage after its timeout or cancellation, so that it normally still saves.
-const STORAGE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// All waits of a call for an asynchronous storage end so long after its timeout or cancellation, so that it normally still saves.
+pub(super) const STORAGE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 impl<P: Platform> Wallet<P> {
     /// Fails while the state file is corrupt.
@@ -51,19 +51,26 @@ impl<P: Platform> Wallet<P> {
         })
     }
 
-    /// Returns the result of `operation`. With an asynchronous storage, it fails with [`io::ErrorKind::TimedOut`] once
-    /// [`STORAGE_GRACE_PERIOD`] has passed since `call_end`, and `operation` can still take effect.
+    /// Sleeps until [`STORAGE_GRACE_PERIOD`] after the clock reading `deadline`, or after a suspension that has passed it.
+    async fn sleep_through_grace_period(&self, deadline: Duration) {
+        self.sleep_until(deadline).await;
+        let delay = self.get_time().saturating_sub(deadline);
+        let used_duration = if delay > SUSPENSION_THRESHOLD { Duration::ZERO } else { delay };
+        self.platform.sleep(STORAGE_GRACE_PERIOD.saturating_sub(used_duration)).await;
+    }
+
+    /// Returns the result of `operation`. With an asynchronous storage, it fails with [`io::ErrorKind::TimedOut`] at
+    /// `grace_end`, and `operation` can still take effect.
     pub(super) async fn wait_for_storage<R>(
         &self,
-        call_end: impl Future<Output = ()>,
+        grace_end: impl Future<Output = ()>,
         operation: impl Future<Output = Result<R, ClientError>>,
     ) -> Result<R, ClientError> {
         let Some(store) = self.store.as_ref().filter(|_| P::Storage::IS_ASYNCHRONOUS) else {
             return operation.await;
         };
         let expiry = async {
-            call_end.await;
-            self.platform.sleep(STORAGE_GRACE_PERIOD).await;
+            grace_end.await;
             let message = "the storage has not answered before the call's timeout or cancellation";
             Err(store.create_access_error(io::Error::new(io::ErrorKind::TimedOut, message)))
         };
@@ -95,7 +102,7 @@ impl<P: Platform> Wallet<P> {
         };
         let write =
             store.run_write(self.create_deadline_check(deadline), move |_, ledger| update(&mut ledger.sends));
-        self.wait_for_storage(self.sleep_until(deadline), write).await
+        self.wait_for_storage(self.sleep_through_grace_period(deadline), write).await
     }
 
     /// Like [`Self::update_sends`], for a caller that cannot await, and ignores errors.
@@ -127,7 +134,7 @@ impl<P: Platform> Wallet<P> {
         };
         let (state, base) = (state_cache.state.clone(), state_cache.file_state.clone().unwrap_or_default());
         let write = store.save_state(state, base, self.create_deadline_check(deadline));
-        let write = self.wait_for_storage(self.sleep_until(deadline), write);
+        let write = self.wait_for_storage(self.sleep_through_grace_period(deadline), write);
         state_cache.state = write.await.map_err(|error| error.to_string())?;
         state_cache.file_state = Some(state_cache.state.clone());
         Ok(())

@@ -6,7 +6,7 @@ use std::{
 };
 
 use superblock_client::{Client, ClientOptions, PaymentStatus, Phase, Progress, SendStatus, UndecidedReason};
-use superblock_wire::datagram::DatagramRequest;
+use superblock_wire::{Request, Response, datagram::DatagramRequest};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{payment::set_inclusion_reaction, send::count_holders, support::*};
@@ -262,4 +262,69 @@ async fn overloaded_follower_sends_nothing_until_its_ticket_is_due() {
     let reasons = run_during_wait(&network, updates).await.0.map(|update| update.unwrap().result.err());
     assert_eq!(reasons, [Some(UndecidedReason::Overloaded), None]);
     assert_near(start.elapsed(), WAIT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn false_long_tickets_postpone_a_retry_by_at_most_two_minutes() {
+    for is_send in [false, true] {
+        let network = create_network();
+        set_wait(&network.peers, 900 * SECOND);
+        let client = network.open_client();
+        let get_retry_after = async || match is_send {
+            true => client.send(PAYMENT, TIMEOUT).await.unwrap().retry_after,
+            false => client.sync(TIMEOUT).await.unwrap().retry_after,
+        };
+        let retry_after = get_retry_after().await.unwrap();
+        assert!(retry_after <= 120 * SECOND, "K17: {retry_after:?}");
+        // Only the machines that the call has asked are hostile.
+        for peer in network.peers.iter().filter(|peer| peer.datagrams.lock().unwrap().is_empty()) {
+            *peer.admission_time.lock().unwrap() = None;
+        }
+        sleep(retry_after).await;
+        assert_eq!(get_retry_after().await, None, "K17");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn confirmation_asks_no_peer_for_a_stable_payment_if_a_listed_entry_has_admitted_it() {
+    let mut network = create_network();
+    network.network_file.roles.entries = network.network_file.peers.drain(23..).map(Into::into).collect();
+    let confirm = async |height| {
+        let id = build_transaction("main", height).compute_id();
+        network.open_client().confirm(id, TIMEOUT).await.unwrap().get_status()
+    };
+    assert_eq!(confirm(7).await, PaymentStatus::Confirmed);
+    assert_eq!(
+        (network.count_connections(), network.peers[23].connection_count.load(Ordering::Relaxed)),
+        (1, 1)
+    );
+    // The entry is trusted for nothing.
+    for react in
+        [|| Reaction::Ignore, || Reaction::Disconnect, || Reaction::Replace(Response::Inclusion(None).into())]
+    {
+        set_inclusion_reaction(&network.peers[23], react);
+        assert_eq!(confirm(7).await, PaymentStatus::Confirmed);
+        assert_eq!(confirm(TIP_HEIGHT + 1).await, PaymentStatus::NotFound);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_end_at_their_timeouts_despite_tickets_and_stalls() {
+    let id = build_transaction("main", 7).compute_id();
+    for (wait_seconds, timeout_seconds) in [(0, 3), (0, 30), (2, 3), (8, 10), (20, 30), (27, 30), (29, 30)] {
+        for is_send in [false, true] {
+            let (network, call_timeout) = (create_network(), timeout_seconds * SECOND);
+            network.set_behavior(|request| match request {
+                Request::Inclusion { .. } | Request::OfferTransaction => Reaction::Ignore,
+                _ => Reaction::Answer,
+            });
+            let (client, start) = (open_with_search_wait(&network, wait_seconds * SECOND), Instant::now());
+            set_wait(&network.peers, wait_seconds * SECOND / 2);
+            match is_send {
+                true => assert_eq!(client.send(PAYMENT, call_timeout).await.unwrap().accepted_peer_count, 0),
+                false => assert_eq!(client.confirm(id, call_timeout).await.unwrap().confirmation, None),
+            }
+            assert!(start.elapsed() <= call_timeout, "{:?} of {call_timeout:?}", start.elapsed());
+        }
+    }
 }

@@ -123,3 +123,28 @@ async fn three_peers_on_the_verified_tip_cannot_hide_what_lagging_ones_prove() {
     network.peers[..3].iter().for_each(|peer| peer.set_prover(&build_main_prover(TIP_HEIGHT + 10)));
     wait_for_confirmation(&mut follower).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn seven_denying_peers_hide_no_mined_payment_from_any_update() {
+    let network = TestNetwork::new(8);
+    network.peers[1..].iter().for_each(|peer| set_inclusion_proof(peer, None));
+    let mut follower = network.open_client().follow(INTERVAL, TIMEOUT);
+    for height in TIP_HEIGHT + 1..TIP_HEIGHT + 20 {
+        let id = build_transaction("main", height).compute_id();
+        follower.get_watchlist().watch_payment(id, None);
+        for expected in [PaymentStatus::NotFound, PaymentStatus::Confirmed] {
+            assert_eq!(follower.wait_for_payments().await.unwrap().payments[0].status, expected, "W68");
+            network.set_prover(&build_main_prover(height));
+        }
+        follower.get_watchlist().unwatch_payment(&id);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W68")]
+async fn mined_payment_that_every_peer_denies_is_not_reported_as_not_found() {
+    let (network, id) = (TestNetwork::new(8), build_transaction("main", 1000).compute_id());
+    network.peers.iter().for_each(|peer| set_inclusion_proof(peer, None));
+    let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+    assert_ne!(report.get_status(), PaymentStatus::NotFound, "W68");
+}

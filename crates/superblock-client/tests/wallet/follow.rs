@@ -1,9 +1,15 @@
 //! Follow mode.
 
-use std::time::Duration;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use superblock_client::Follower;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
 
@@ -70,4 +76,45 @@ async fn follower_sends_nothing_before_the_retry_time_of_a_refusal() {
         delays.push(delay);
     }
     assert!(delays.iter().any(|delay| *delay != delays[0]), "{delays:?}");
+}
+
+/// Returns the time from the end of an outage of `duration`, in which the peers are silent or else unready, until a
+/// follower with the default interval reports the tip that they have then.
+async fn measure_recovery(network: &TestNetwork, is_silent: bool, duration: Duration) -> Duration {
+    network.set_round_trip(Duration::from_millis(100));
+    let has_outage = Arc::new(AtomicBool::new(false));
+    let is_ignoring = has_outage.clone();
+    network.set_behavior(move |_| match is_ignoring.load(Ordering::Relaxed) {
+        true => Reaction::Ignore,
+        false => Reaction::Answer,
+    });
+    let set_outage = |is_active| match is_silent {
+        true => has_outage.store(is_active, Ordering::Relaxed),
+        false => network.peers.iter().for_each(|peer| peer.is_ready.store(!is_active, Ordering::Relaxed)),
+    };
+    let mut follower = network.open_client().follow(Duration::from_secs(5), TIMEOUT);
+    assert_eq!(wait_for_height(&mut follower).await, Ok(TIP_HEIGHT));
+    set_outage(true);
+    let end_time = Instant::now() + duration;
+    tokio::join!(async { while wait_for_height(&mut follower).await != Ok(TIP_HEIGHT + 1) {} }, async {
+        sleep(duration).await;
+        network.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+        set_outage(false);
+    });
+    end_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_reports_a_new_tip_within_10_s_of_the_end_of_an_outage() {
+    let mut late_rows = Vec::new();
+    for (monitor_count, is_silent) in [(0, true), (3, true), (0, false), (3, false)] {
+        for seconds in (1..300).step_by(7) {
+            let network = TestNetwork::new(12).with_monitors(monitor_count);
+            let delay = measure_recovery(&network, is_silent, Duration::from_secs(seconds)).await;
+            if delay > Duration::from_secs(10) {
+                late_rows.push((monitor_count, is_silent, seconds, delay.as_secs()));
+            }
+        }
+    }
+    assert_eq!(late_rows, [], "W82");
 }

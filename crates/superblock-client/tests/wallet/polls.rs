@@ -7,7 +7,7 @@ use std::{
 
 use superblock_client::ClientOptions;
 use superblock_responder::TipSource;
-use superblock_wire::{KnownTip, Request};
+use superblock_wire::{KnownTip, Request, datagram::DatagramRequest};
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -141,6 +141,78 @@ async fn claim_that_only_a_poll_gets_is_forwarded_to_the_monitors() {
                 complaint.verify(&liar.get_genesis_hash(), &address.key, &address.signing_key.unwrap());
             assert_eq!(claim.unwrap().0.tip.header.height, TIP_HEIGHT + 100);
             assert!(complaint.seed.challenges.contains(&monitor.build_attestation().unwrap().challenge));
+        }
+    }
+}
+
+/// Returns the claim requests that each machine gets from a follower in the 45 s after each of 10 syncs.
+async fn count_polls(network: &TestNetwork) -> Vec<usize> {
+    let mut counts = vec![0; network.peers.len()];
+    for _ in 0..10 {
+        let mut follower = network.open_client().follow(Duration::from_secs(1), TIMEOUT);
+        assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+        network.peers.iter().for_each(|peer| peer.datagrams.lock().unwrap().clear());
+        timeout(Duration::from_secs(45), follower.wait_for_update()).await.unwrap_err();
+        for (count, peer) in counts.iter_mut().zip(&network.peers) {
+            let datagrams = peer.datagrams.lock().unwrap();
+            *count +=
+                datagrams.iter().filter(|request| matches!(request, DatagramRequest::Claim { .. })).count();
+        }
+    }
+    counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_go_to_the_listed_entries_even_if_one_is_dead() {
+    let mut network = TestNetwork::new(10);
+    network.network_file.roles.entries = network.network_file.peers.drain(8..).map(Into::into).collect();
+    for is_dead in [false, true] {
+        network.peers[9].set_behavior(move |_| if is_dead { Reaction::Ignore } else { Reaction::Answer });
+        let counts = count_polls(&network).await;
+        assert!(counts[..8] == [0; 8] && counts[8] > 100, "{counts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_whose_entries_are_dead_polls_the_peers() {
+    let mut network = TestNetwork::new(10);
+    network.network_file.roles.entries = network.network_file.peers.drain(8..).map(Into::into).collect();
+    network.peers[8..].iter().for_each(|entry| entry.set_behavior(|_| Reaction::Ignore));
+    let counts = count_polls(&network).await;
+    assert!(counts[..8].iter().sum::<usize>() > 300 && counts[8] + counts[9] <= 20, "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn polls_do_not_concentrate_on_the_only_peer_with_the_winner_of_a_short_fork() {
+    let network = TestNetwork::new(8);
+    network.peers[0].set_prover(&build_prover(build_branch("sibling", TIP_HEIGHT - 1, TIP_HEIGHT + 1)));
+    let counts = count_polls(&network).await;
+    assert!(4 * counts[0] < counts.iter().sum(), "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_entry_is_still_polled_after_a_refusal_or_a_false_poll() {
+    for is_refused in [false, true] {
+        let mut network = TestNetwork::new(9);
+        network.network_file.roles.entries = network.network_file.peers.drain(8..).map(Into::into).collect();
+        let mut follower = network.open_client().follow(INTERVAL, TIMEOUT);
+        assert!(follower.wait_for_update().await.unwrap().result.is_ok());
+        let entry = network.peers[8].clone();
+        entry.set_prover(&build_main_prover(TIP_HEIGHT + 1));
+        network.peers[8].set_datagram_filter(move |request, reply| {
+            if matches!(request, DatagramRequest::Claim { .. }) {
+                entry.set_prover(&build_main_prover(TIP_HEIGHT));
+            }
+            Some(reply)
+        });
+        network.peers.iter().for_each(|peer| peer.is_ready.store(!is_refused, Ordering::Relaxed));
+        assert_eq!(timeout(4 * INTERVAL, follower.wait_for_update()).await.is_ok(), is_refused);
+        network.peers[8].set_datagram_filter(|_, reply| Some(reply));
+        network.peers.iter().for_each(|peer| peer.is_ready.store(true, Ordering::Relaxed));
+        for height in TIP_HEIGHT + 1..TIP_HEIGHT + 5 {
+            network.set_prover(&build_main_prover(height));
+            let report = timeout(2 * INTERVAL, follower.wait_for_update()).await.expect("W82").unwrap();
+            assert_eq!(report.result.unwrap().tip.height, height);
         }
     }
 }

@@ -152,3 +152,12 @@ async fn missing_corrupt_or_older_send_index_is_replaced_without_a_report() {
         assert_eq!(fs::read(&path).unwrap(), index);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W65")]
+async fn deletion_of_the_state_and_its_index_is_reported() {
+    let network = TestNetwork::new(8);
+    let _ = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap();
+    fs::remove_dir_all(&network.directory).unwrap();
+    assert!(network.open_client().sync(TIMEOUT).await.unwrap().state_recovery.is_some(), "W65");
+}

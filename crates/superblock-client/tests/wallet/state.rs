@@ -79,6 +79,31 @@ async fn version_4_opens_with_its_tip_its_sends_and_its_withdrawal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lock_file_of_version_4_reveals_a_restore_and_keeps_its_withdrawal() {
+    for is_restored in [false, true] {
+        let network = TestNetwork::new(1);
+        let (network_bytes, path) =
+            (include_bytes!("../fixtures/release-0.4.0.toml"), network.get_state_path());
+        fs::write(&path, VERSION_4).unwrap();
+        // A tag, two stamps, no newest send, and one withdrawal. It is outdated unless it is that of a later state.
+        let mut lock_bytes = [&[2][..], &[0; 96], &compute_transaction_id(b"pending").0].concat();
+        lock_bytes[1..9].copy_from_slice(if is_restored {
+            &[7; 8]
+        } else {
+            VERSION_4.last_chunk::<8>().unwrap()
+        });
+        fs::write(path.with_added_extension("lock"), lock_bytes).unwrap();
+        for is_first in [true, false] {
+            let client =
+                Client::open_with_network_bytes(network_bytes, Some(&path), network.build_options()).unwrap();
+            let report = client.send(b"pending", Duration::ZERO).await.unwrap();
+            let actual = (report.is_withdrawn, report.state_recovery.is_some(), report.save_error);
+            assert_eq!(actual, (is_restored, is_restored && is_first, None), "W65");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn stored_tip_is_the_last_verified_one_with_its_age() {
     let network = TestNetwork::new(8);
     let memory_client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();
@@ -223,4 +248,22 @@ async fn saved_file_keeps_its_symbolic_link_and_its_mode() {
         assert_eq!(fs::metadata(&target).unwrap().permissions().mode() & 0o777, mode);
         assert!(network.get_state_path().is_symlink());
     }
+}
+
+#[cfg(unix)]
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W61")]
+async fn sync_ends_at_its_timeout_while_the_state_file_stalls() {
+    let network = TestNetwork::new(1);
+    let (client, path) = (network.open_client(), network.get_state_path().with_added_extension("send-index"));
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let fifo = fs::File::options().read(true).write(true).open(&path).unwrap();
+    let fifo_path = path.clone();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(3));
+        let _ = fs::remove_file(fifo_path);
+        drop(fifo);
+    });
+    let _ = client.sync(Duration::ZERO).await;
+    assert!(path.exists(), "W61: the call has waited for the end of the stall");
 }

@@ -69,8 +69,9 @@ impl Batches {
         self.needs_assignment = true;
     }
 
-    pub(super) fn count_peers(&self) -> usize {
-        self.peers.len()
+    /// The listed entry is none.
+    pub(super) fn count_peers(&self, proofs: &Proofs<'_>) -> usize {
+        self.peers.iter().filter(|peer| !proofs.is_entry(peer.endpoint.peer)).count()
     }
 
     fn list_asked_positions(&self, item: &Item) -> &[usize] {
@@ -130,7 +131,8 @@ impl Batches {
         self.needs_assignment |= !mem::take(&mut peer.batch).is_empty();
         if proofs.unproven.iter().all(|item| self.list_asked_positions(item).contains(&position)) {
             self.peers[position].next_round = NextRound::None;
-            self.supporter_count += usize::from(proofs.is_verified_tip(claim));
+            let is_entry = proofs.is_entry(self.peers[position].endpoint.peer);
+            self.supporter_count += usize::from(!is_entry && proofs.is_verified_tip(claim));
             let mut ids = proofs.list_unseen_ids();
             ids.retain(|id| !self.peers[position].pool_ids.contains(id));
             requests

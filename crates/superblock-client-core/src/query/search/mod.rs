@@ -79,7 +79,7 @@ impl<'a> Search<'a> {
         peers: &'a QueryPeers<'a>,
         request: SearchRequest<'a>,
     ) -> Self {
-        let (proof, mut proofs) = (verified.proof(), Proofs::new(consensus, verified));
+        let (proof, mut proofs) = (verified.proof(), Proofs::new(consensus, verified, peers.listed_entry));
         for block in request.payments.iter().filter_map(|(_, block)| block.as_ref()).chain(request.blocks) {
             if let Some(header) = proof.find_header(block.height) {
                 proofs.record_proof_header(header);
@@ -105,6 +105,7 @@ impl<'a> Search<'a> {
         let is_unreliable = |endpoint: &Endpoint| peers.is_replaceable(endpoint.peer);
         self.batches = Batches::default();
         if self.scope == SearchScope::AllPeers {
+            self.batches.add_peers(peers.listed_entry);
             (self.reserve, selected) = selected.into_iter().partition(is_unreliable);
             let missing_count = peers.options.get_query_quorum().saturating_sub(selected.len());
             let further = peers.list_undrawn_machines().filter(|endpoint| !is_unreliable(endpoint));
@@ -124,7 +125,7 @@ impl<'a> Search<'a> {
     /// As in a sync, an unreliable peer is skipped only if a supporter quorum of others has answered for the
     /// verified tip, or if everything has a proof. It may be the only honest one.
     fn needs_reserve(&self) -> bool {
-        let quorum = self.peers.compute_quorum(self.batches.count_peers() + self.reserve.len());
+        let quorum = self.peers.compute_quorum(self.batches.count_peers(&self.proofs) + self.reserve.len());
         match self.scope {
             SearchScope::AllPeers => !self.proofs.has_all_proofs() && self.batches.supporter_count < quorum,
             SearchScope::Sample => false,
@@ -163,7 +164,7 @@ impl<'a> Search<'a> {
     /// Returns the results of a search that has ended with `outcome`.
     pub fn finish(self, outcome: &QueryOutcome) -> SearchResults {
         let asked_peer_count =
-            self.batches.count_peers() + self.reserve.len() * usize::from(self.needs_reserve());
+            self.batches.count_peers(&self.proofs) + self.reserve.len() * usize::from(self.needs_reserve());
         let mut results = self.proofs.search_results;
         for id in self.searched_ids.into_iter().flatten() {
             results.payments.entry(id).or_insert(Payment::new_unknown(id)).asked_peer_count =
@@ -210,7 +211,12 @@ impl QueryHandler for Search<'_> {
                 true => exchanges.close_all(),
                 false => self.batches.advance(&self.proofs, exchanges),
             }
-            if exchanges.has_pending_peer() {
+            // The search needs no answer from the entry.
+            if let Some(entry) = self.peers.listed_entry.filter(|entry| exchanges.is_late(entry.peer))
+                && exchanges.list_pending_peers().eq([entry.peer])
+            {
+                exchanges.close(entry.peer);
+            } else if exchanges.has_pending_peer() {
                 return;
             } else if !self.reserve.is_empty() && self.needs_reserve() {
                 self.batches.add_peers(mem::take(&mut self.reserve));

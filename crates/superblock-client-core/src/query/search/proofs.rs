@@ -19,7 +19,7 @@ use super::{
     payment::{Confirmation, Payment},
     results::{ProvenBlock, SearchResults},
 };
-use crate::sync::VerifiedChain;
+use crate::sync::{Endpoint, VerifiedChain};
 
 /// What a search looks for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +40,8 @@ struct Location {
 pub(super) struct Proofs<'a> {
     consensus: &'a Consensus,
     pub(super) verified: &'a VerifiedChain,
+    /// Only its proofs count.
+    listed_entry: Option<Endpoint>,
     pub(super) search_results: SearchResults,
     /// It includes the payments whose proven blocks are not stable. A miner can repeat a transaction, and a hostile peer can
     /// prove the later block.
@@ -49,10 +51,15 @@ pub(super) struct Proofs<'a> {
 }
 
 impl<'a> Proofs<'a> {
-    pub(super) fn new(consensus: &'a Consensus, verified: &'a VerifiedChain) -> Self {
+    pub(super) fn new(
+        consensus: &'a Consensus,
+        verified: &'a VerifiedChain,
+        listed_entry: Option<Endpoint>,
+    ) -> Self {
         Self {
             consensus,
             verified,
+            listed_entry,
             search_results: SearchResults {
                 stable_height: verified.stable_tip().height,
                 stable_confirmation_count: consensus.suffix_length(),
@@ -61,6 +68,10 @@ impl<'a> Proofs<'a> {
             unproven: BTreeSet::new(),
             locations: LiteMap::new(),
         }
+    }
+
+    pub(super) fn is_entry(&self, peer: usize) -> bool {
+        self.listed_entry.is_some_and(|entry| entry.peer == peer)
     }
 
     /// Returns whether a peer has answered about the payment `item`.
@@ -105,8 +116,9 @@ impl<'a> Proofs<'a> {
     }
 
     /// Counts one peer's answer about `id` for the tip of `claim`. The earliest proven block counts.
-    fn record_answer(&mut self, claim: &Claim, id: Hash, confirmation: Option<Confirmation>) {
-        if confirmation.is_none() {
+    fn record_answer(&mut self, peer: usize, claim: &Claim, id: Hash, confirmation: Option<Confirmation>) {
+        let is_counted = !self.is_entry(peer);
+        if confirmation.is_none() && is_counted {
             let is_verified_tip = self.is_verified_tip(claim);
             *self.search_results.denials.entry(id).or_default() |= is_verified_tip;
         }
@@ -114,7 +126,7 @@ impl<'a> Proofs<'a> {
             self.unproven.remove(&Item::Payment(id));
         }
         let payment = self.search_results.payments.entry(id).or_insert(Payment::new_unknown(id));
-        payment.answered_peer_count += 1;
+        payment.answered_peer_count += usize::from(is_counted);
         payment.confirmation =
             payment.confirmation.into_iter().chain(confirmation).min_by_key(|found| found.block.height);
     }
@@ -131,20 +143,20 @@ impl<'a> Proofs<'a> {
         let Some(InclusionProof { payload_path, location: BlockLocation::Suffix { height, history_root } }) =
             inclusion
         else {
-            return self.record_answer(claim, id, None);
+            return self.record_answer(peer, claim, id, None);
         };
         let payload_root = compute_path_root(&id, &payload_path);
         let header = self.verified.proof().find_header(height);
         if let Some((header, content_hash)) = header.zip(header.and_then(ProofHeader::get_content_hash)) {
             let confirmation = (content_hash == compute_content_hash(&payload_root, &history_root))
                 .then(|| Confirmation { proof_byte_count: byte_count, ..self.record_proof_header(header) });
-            self.record_answer(claim, id, confirmation);
+            self.record_answer(peer, claim, id, confirmation);
         } else if self.can_open(claim, height)
             && self.find_proven_height(&id).is_none_or(|proven| height < proven)
         {
             self.locations.entry((peer, height)).or_default().push(Location { id, payload_root, byte_count });
         } else {
-            self.record_answer(claim, id, None);
+            self.record_answer(peer, claim, id, None);
         }
     }
 
@@ -202,7 +214,7 @@ impl<'a> Proofs<'a> {
             for Location { id, byte_count, .. } in locations {
                 let confirmation = block
                     .map(|found| Confirmation { proof_byte_count: byte_count + shared_byte_count, ..found });
-                self.record_answer(claim, id, confirmation);
+                self.record_answer(peer, claim, id, confirmation);
             }
         }
         Some(())
