@@ -41,11 +41,26 @@ class AsyncWalletClient(
         runCall(
             undo = { client.restoreSend(transaction, it) },
             overridesCancellation = { isFirstAttempt || it.getOrNull()?.saveError != null },
-            // `NOT_SENT` would store the transaction, although the app can get that status and pay again.
-            restoreNotices = { client.restoreSend(transaction, it.copy(status = SendStatus.UNKNOWN)) },
+            completeOutcome = { completeSend(transaction, it) },
         ) {
             client.send(transaction, timeoutMs, it, isFirstAttempt)
         }
+
+    // A first attempt can have ended before its cancellation, which must store it or leave a notice.
+    private fun completeSend(
+        transaction: ByteArray,
+        outcome: Result<SendResult>,
+    ): SendResult {
+        if (outcome.exceptionOrNull() !is WalletException.StateFile) {
+            val result = outcome.getOrThrow()
+            client.restoreSend(transaction, result.copy(status = SendStatus.UNKNOWN))
+            if (result.status != SendStatus.NOT_SENT) return result
+        }
+        return Cancellation().use {
+            it.cancel()
+            client.send(transaction, 0u, it, true)
+        }
+    }
 
     /** See [WalletClient.listSends]. */
     suspend fun listSends(): List<SentPayment> = runCall { client.listSends() }
@@ -85,12 +100,13 @@ fun Follower.asFlow(): Flow<FollowUpdate> =
     }
 
 // The call starts even in a cancelled coroutine, so that a cancelled send is stored.
-// `undo` gets a result that the cancellation discards. It discards no outcome that `overridesCancellation` accepts.
+// `undo` gets a result that the cancellation discards. An outcome that `overridesCancellation` accepts
+// goes to `completeOutcome` instead, because an enclosing `withTimeout` can still discard it.
 @OptIn(DelicateCoroutinesApi::class, ExperimentalCoroutinesApi::class)
 private suspend fun <T> runCall(
     undo: (T) -> Unit = {},
     overridesCancellation: (Result<T>) -> Boolean = { false },
-    restoreNotices: (T) -> Unit = {},
+    completeOutcome: (Result<T>) -> T = { it.getOrThrow() },
     call: (Cancellation) -> T,
 ): T {
     var outcome: Result<T>? = null
@@ -108,10 +124,14 @@ private suspend fun <T> runCall(
             }
         }
     } catch (error: CancellationException) {
-        val keptOutcome = outcome?.takeIf(overridesCancellation)
-        // An enclosing `withTimeout` can still discard a result that overrides the cancellation.
-        val restore = if (keptOutcome == null) undo else restoreNotices
-        withContext(NonCancellable) { withContext(Dispatchers.IO) { outcome?.mapCatching(restore) } }
+        val keptOutcome =
+            withContext(NonCancellable) {
+                withContext(Dispatchers.IO) {
+                    val accepted = outcome?.takeIf(overridesCancellation)
+                    if (accepted == null) outcome?.mapCatching(undo)
+                    accepted?.let { runCatching { completeOutcome(it) } }
+                }
+            }
         return (keptOutcome ?: throw error).getOrThrow()
     }
 }

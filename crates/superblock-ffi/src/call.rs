@@ -2,10 +2,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use superblock_client::{Client, ClientError};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
-use crate::error::WalletError;
+use crate::{
+    error::WalletError,
+    watchdog::{STALL_MESSAGE, run_watched},
+};
 
 /// Cancels the calls that it is passed to, from any thread.
 #[derive(Default, uniffi::Object)]
@@ -47,29 +51,51 @@ pub(crate) fn create_offline_runtime() -> Runtime {
     Builder::new_current_thread().enable_time().build().expect("only the I/O driver can fail to start")
 }
 
-/// Does not start `call` if `cancellation` is already requested.
-pub(crate) fn run_call<T: Into<R>, R>(
+/// Runs a call that uses the network, and does not start it if `cancellation` is already requested. If the call is
+/// abandoned, `undo` gets its result.
+pub(crate) fn run_call<T: Into<R>, R: Send + 'static>(
+    client: &Arc<Client>,
+    timeout: Duration,
     cancellation: Option<Arc<Cancellation>>,
-    call: impl Future<Output = Result<T, superblock_client::ClientError>>,
+    call: impl AsyncFnOnce(&Client) -> Result<T, ClientError> + Send + 'static,
+    undo: impl FnOnce(&Client, R) + Send + 'static,
 ) -> Result<R, WalletError> {
     if cancellation.as_ref().is_some_and(|cancellation| cancellation.token.is_cancelled()) {
         return Err(WalletError::Cancelled);
     }
-    run_started_call(create_network_runtime()?, cancellation, call)
+    run_started_call(create_network_runtime()?, client, timeout, cancellation, call, undo)
 }
 
-/// Polls `call` at least once. Dropping `runtime` waits for a state write in progress, so no thread outlives the call.
-pub(crate) fn run_started_call<T: Into<R>, R>(
+/// Like [`run_call`], but polls `call` at least once. Dropping `runtime` waits for a state write in progress.
+pub(crate) fn run_started_call<T: Into<R>, R: Send + 'static>(
     runtime: Runtime,
+    client: &Arc<Client>,
+    timeout: Duration,
     cancellation: Option<Arc<Cancellation>>,
-    call: impl Future<Output = Result<T, superblock_client::ClientError>>,
+    call: impl AsyncFnOnce(&Client) -> Result<T, ClientError> + Send + 'static,
+    undo: impl FnOnce(&Client, R) + Send + 'static,
 ) -> Result<R, WalletError> {
-    let (cancellation, call) = (cancellation.unwrap_or_default(), Box::pin(call));
+    let token = cancellation.unwrap_or_default().token.clone();
+    let (call_client, undo_client, call_token) = (client.clone(), client.clone(), token.clone());
+    let run = move || block_on_call(&runtime, &call_token, call(&call_client));
+    let undo = move |result: Result<R, _>| _ = result.map(|result| undo(&undo_client, result));
+    run_watched(client, timeout, &token, run, undo).unwrap_or_else(|| match token.is_cancelled() {
+        true => Err(WalletError::Cancelled),
+        false => Err(WalletError::StateFile(STALL_MESSAGE.to_owned())),
+    })
+}
+
+fn block_on_call<T: Into<R>, R>(
+    runtime: &Runtime,
+    cancellation: &CancellationToken,
+    call: impl Future<Output = Result<T, ClientError>>,
+) -> Result<R, WalletError> {
+    let call = Box::pin(call);
     runtime.block_on(async {
         tokio::select! {
             biased;
             report = call => Ok(report?.into()),
-            () = cancellation.token.cancelled() => Err(WalletError::Cancelled),
+            () = cancellation.cancelled() => Err(WalletError::Cancelled),
         }
     })
 }

@@ -1,8 +1,15 @@
 //! The client and its options.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use superblock_client::{Client, ClientOptions, Environment, SendOptions, SendStatus, SyncOptions};
+use superblock_client::{
+    Client, ClientError, ClientOptions, Environment, SendOptions, SendStatus, SyncOptions,
+};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     call::{
@@ -11,10 +18,12 @@ use crate::{
     },
     common_types::{BlockId, convert_all},
     error::{ListenerError, WalletError, parse_argument, parse_arguments},
+    follower::Follower,
     listener_gate::GatedListener,
     payments::{BlocksResult, PaymentResult, PaymentsResult},
     results::{StoredTip, SyncProgress, SyncResult},
     sends::{SendResult, SentPayment},
+    watchdog::run_watched,
 };
 
 /// The optional settings of a client.
@@ -83,7 +92,7 @@ fn parse_options(options: Option<WalletOptions>) -> Result<ClientOptions, Wallet
     })
 }
 
-/// Receives progress events on the thread that runs the call, which need not be the caller's.
+/// Receives progress events on the thread that runs the call, which is not the caller's.
 #[uniffi::export(with_foreign)]
 pub trait ProgressListener: Send + Sync {
     /// Must return quickly and must not start a call. An exception is ignored.
@@ -106,6 +115,30 @@ pub fn compute_transaction_id(transaction: Vec<u8>) -> String {
 /// A light client for one network. Its calls block; those of `AsyncWalletClient` do not.
 #[derive(uniffi::Object)]
 pub struct WalletClient(pub(crate) Arc<Client>);
+
+impl WalletClient {
+    /// Runs a `call` that syncs, with its timeout. `get_sync` selects the notices of its result.
+    fn run_syncing_call<T: Into<R>, R: Send + 'static>(
+        &self,
+        timeout_ms: u32,
+        cancellation: Option<Arc<Cancellation>>,
+        call: impl AsyncFnOnce(&Client, Duration) -> Result<T, ClientError> + Send + 'static,
+        get_sync: fn(R) -> SyncResult,
+    ) -> Result<R, WalletError> {
+        let timeout = convert_milliseconds(timeout_ms);
+        let undo = move |client: &Client, result| _ = get_sync(result).restore_notices(client);
+        run_call(&self.0, timeout, cancellation, async move |client| call(client, timeout).await, undo)
+    }
+
+    /// Runs the `write` of a call that has already ended. Returns `None` if the state file stalls.
+    pub(crate) fn run_late_write<R: Send + 'static>(
+        client: &Arc<Client>,
+        write: impl FnOnce(&Client) -> R + Send + 'static,
+    ) -> Option<R> {
+        let write_client = client.clone();
+        run_watched(client, Duration::ZERO, &CancellationToken::new(), move || write(&write_client), drop)
+    }
+}
 
 #[uniffi::export]
 impl WalletClient {
@@ -139,7 +172,12 @@ impl WalletClient {
         timeout_ms: u32,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SyncResult, WalletError> {
-        run_call(cancellation, self.0.sync(convert_milliseconds(timeout_ms)))
+        self.run_syncing_call(
+            timeout_ms,
+            cancellation,
+            async |client, timeout| client.sync(timeout).await,
+            |sync| sync,
+        )
     }
 
     /// Returns the last verified tip with its age, without using the network. Fails while the state file is corrupt.
@@ -155,7 +193,8 @@ impl WalletClient {
         peer_list: Vec<u8>,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<bool, WalletError> {
-        run_started_call(create_offline_runtime(), cancellation, self.0.import_peer_list(&peer_list))
+        let call = async move |client: &Client| client.import_peer_list(&peer_list).await;
+        run_started_call(create_offline_runtime(), &self.0, Duration::MAX, cancellation, call, |_, _| ())
     }
 
     /// Stores `transaction` and sends it to several peers, unless it is withdrawn. Later calls resend it until it is
@@ -176,10 +215,19 @@ impl WalletClient {
         let (runtime, timeout_ms) = create_network_runtime()
             .map_or_else(|_| (create_offline_runtime(), 0), |runtime| (runtime, timeout_ms));
         let (timeout, options) = (convert_milliseconds(timeout_ms), SendOptions { is_first_attempt });
-        let cancellation = cancellation.unwrap_or_default();
-        let send =
-            self.0.send_until_cancelled(&transaction, timeout, options, cancellation.token.cancelled());
-        Ok(runtime.block_on(Box::pin(send))?.ok_or(WalletError::Cancelled)?.into())
+        let (id, start) = (compute_transaction_id(transaction.clone()), Instant::now());
+        let token = cancellation.unwrap_or_default().token.clone();
+        let (send_client, undo_client, send_token) = (self.0.clone(), self.0.clone(), token.clone());
+        let send = move || -> Result<SendResult, WalletError> {
+            let send =
+                send_client.send_until_cancelled(&transaction, timeout, options, send_token.cancelled());
+            Ok(runtime.block_on(Box::pin(send))?.ok_or(WalletError::Cancelled)?.into())
+        };
+        let undo = move |result: Result<SendResult, _>| {
+            undo_client.restore_notices(None, &[], result.ok().and_then(|result| result.state_recovery));
+        };
+        run_watched(&self.0, timeout, &token, send, undo)
+            .unwrap_or_else(|| Ok(SendResult::new_stalled(id, start.elapsed())))
     }
 
     /// Returns the stored sends as the last call left them, the oldest first, without using the network.
@@ -209,7 +257,8 @@ impl WalletClient {
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<PaymentResult, WalletError> {
         let id = parse_argument("transaction_id", &transaction_id)?;
-        run_call(cancellation, self.0.confirm(id, convert_milliseconds(timeout_ms)))
+        let call = async move |client: &Client, timeout| client.confirm(id, timeout).await;
+        self.run_syncing_call(timeout_ms, cancellation, call, |result: PaymentResult| result.sync)
     }
 
     /// Confirms all of `transaction_ids` with one sync.
@@ -221,7 +270,8 @@ impl WalletClient {
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<PaymentsResult, WalletError> {
         let ids = parse_arguments("transaction_ids", &transaction_ids)?;
-        run_call(cancellation, self.0.confirm_many(&ids, convert_milliseconds(timeout_ms)))
+        let call = async move |client: &Client, timeout| client.confirm_many(&ids, timeout).await;
+        self.run_syncing_call(timeout_ms, cancellation, call, |result: PaymentsResult| result.sync)
     }
 
     /// Syncs, then checks which of `blocks` are still on the chain. It reveals no transaction id.
@@ -233,7 +283,8 @@ impl WalletClient {
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<BlocksResult, WalletError> {
         let blocks: Vec<_> = blocks.iter().map(|block| block.parse("blocks")).collect::<Result<_, _>>()?;
-        run_call(cancellation, self.0.check_blocks(&blocks, convert_milliseconds(timeout_ms)))
+        let call = async move |client: &Client, timeout| client.check_blocks(&blocks, timeout).await;
+        self.run_syncing_call(timeout_ms, cancellation, call, |result: BlocksResult| result.sync)
     }
 
     /// Checks the chain every `interval_ms` and reports each new tip and each undecided sync. It
@@ -246,11 +297,11 @@ impl WalletClient {
         interval_ms: u32,
         timeout_ms: u32,
     ) -> Result<(), WalletError> {
-        let mut follower = self.0.follow(convert_milliseconds(interval_ms), convert_milliseconds(timeout_ms));
+        let follower = Follower::new(self, interval_ms, timeout_ms);
         loop {
-            match run_call(Some(cancellation.clone()), follower.wait_for_update()) {
+            match follower.wait_for_update(Some(cancellation.clone())) {
                 Err(WalletError::Cancelled) => return Ok(()),
-                result => listener.on_update(result?)?,
+                result => listener.on_update(result?.sync)?,
             }
         }
     }
@@ -258,16 +309,19 @@ impl WalletClient {
     /// Takes back a `result` that the app has not seen, so that later calls report its `reorg`, `state_recovery` and
     /// stable sends again. The asynchronous calls do that when they are cancelled.
     pub fn restore_result(&self, result: SyncResult) -> Result<(), WalletError> {
-        result.restore_notices(&self.0).map(drop)
+        Self::run_late_write(&self.0, move |client| result.restore_notices(client).map(drop))
+            .unwrap_or(Ok(()))
     }
 
     /// Like `restore_result`, for the `result` of sending `transaction`. After "not sent" or `save_error`, it stores
     /// the transaction, or else the next result has `state_recovery`.
     pub fn restore_send(&self, transaction: Vec<u8>, result: SendResult) -> Result<(), WalletError> {
-        self.0.restore_notices(None, &[], result.state_recovery);
-        if result.status == SendStatus::NotSent || result.save_error.is_some() {
-            self.0.store_abandoned_send(&transaction, Duration::ZERO);
-        }
+        Self::run_late_write(&self.0, move |client| {
+            client.restore_notices(None, &[], result.state_recovery);
+            if result.status == SendStatus::NotSent || result.save_error.is_some() {
+                client.store_abandoned_send(&transaction, Duration::ZERO);
+            }
+        });
         Ok(())
     }
 

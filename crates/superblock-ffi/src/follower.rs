@@ -76,13 +76,9 @@ impl Follower {
 
     /// Like `WalletClient.restore_result`. The next wait syncs at once, and its events begin with those of `update`.
     pub fn restore_update(&self, update: FollowUpdate) -> Result<(), WalletError> {
-        let mut events = Vec::new();
-        for PaymentEvent { id, kind, block } in update.events {
-            let (id, block) = (parse_argument("events", &id)?, block.parse("events")?);
-            events.extend(superblock_client::PaymentEvent::from_code(id, &kind, block));
-        }
-        self.watchlist.restore_update(events, update.sync.restore_notices(&self.client)?);
-        Ok(())
+        let watchlist = self.watchlist.clone();
+        WalletClient::run_late_write(&self.client, move |client| update.restore(client, &watchlist))
+            .unwrap_or(Ok(()))
     }
 
     /// Blocks until there is a new tip, a changed payment or an undecided sync.
@@ -91,7 +87,10 @@ impl Follower {
         &self,
         cancellation: Option<Arc<Cancellation>>,
     ) -> Result<FollowUpdate, WalletError> {
-        run_call(cancellation, async { self.get_follower().lock().await.wait_for_payments().await })
+        let (follower, watchlist) = (self.get_follower().clone(), self.watchlist.clone());
+        let call = async move |_: &Client| follower.lock().await.wait_for_payments().await;
+        let undo = move |client: &Client, update: FollowUpdate| _ = update.restore(client, &watchlist);
+        run_call(&self.client, Duration::MAX, cancellation, call, undo)
     }
 }
 
@@ -110,11 +109,23 @@ pub struct PaymentEvent {
 #[derive(uniffi::Record)]
 pub struct FollowUpdate {
     /// The tip, or why there is none.
-    sync: SyncResult,
+    pub(crate) sync: SyncResult,
     /// Every watched payment.
     payments: Vec<Payment>,
     /// The changes since the last update. A payment that moved is reorged, then confirmed.
     events: Vec<PaymentEvent>,
+}
+
+impl FollowUpdate {
+    fn restore(self, client: &Client, watchlist: &Watchlist) -> Result<(), WalletError> {
+        let mut events = Vec::new();
+        for PaymentEvent { id, kind, block } in self.events {
+            let (id, block) = (parse_argument("events", &id)?, block.parse("events")?);
+            events.extend(superblock_client::PaymentEvent::from_code(id, &kind, block));
+        }
+        watchlist.restore_update(events, self.sync.restore_notices(client)?);
+        Ok(())
+    }
 }
 
 impl From<superblock_client::FollowUpdate> for FollowUpdate {

@@ -49,7 +49,7 @@ pub struct PaymentResult {
     /// Set if `status` is confirmed.
     confirmation: Option<Confirmation>,
     /// The sync that the confirmation refers to.
-    sync: SyncResult,
+    pub(crate) sync: SyncResult,
     /// Whether the payment is confirmed, pending, not found or unknown.
     status: PaymentStatus,
 }
@@ -94,7 +94,7 @@ pub struct PaymentsResult {
     /// In the order of the ids.
     payments: Vec<Payment>,
     /// The sync that they refer to, with the whole call's bytes.
-    sync: SyncResult,
+    pub(crate) sync: SyncResult,
 }
 
 impl From<PaymentsReport> for PaymentsResult {
@@ -131,7 +131,7 @@ pub struct BlocksResult {
     /// In the order of the arguments.
     blocks: Vec<BlockCheck>,
     /// The sync that they refer to, with the whole call's bytes.
-    sync: SyncResult,
+    pub(crate) sync: SyncResult,
 }
 
 impl From<BlocksReport> for BlocksResult {

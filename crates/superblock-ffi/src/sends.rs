@@ -1,8 +1,13 @@
 //! The results of sending.
 
+use std::time::Duration;
+
 use superblock_client::{SendReport, SendStatus};
 
-use crate::common_types::{BlockId, NetworkFailure, convert_delay, convert_duration};
+use crate::{
+    common_types::{BlockId, NetworkFailure, convert_delay, convert_duration},
+    watchdog::STALL_MESSAGE,
+};
 
 /// A peer's refusal of a transaction.
 #[derive(uniffi::Record)]
@@ -98,6 +103,28 @@ pub struct SendResult {
     /// The part of `elapsed_ms` spent waiting for admission by loaded nodes.
     #[uniffi(default = 0.0)]
     queued_ms: f64,
+}
+
+impl SendResult {
+    /// Returns the result of a send that continues during a stall of the state file.
+    pub(crate) fn new_stalled(id: String, elapsed: Duration) -> Self {
+        Self {
+            id,
+            asked_peer_count: 0,
+            accepted_peer_count: 0,
+            refusals: Vec::new(),
+            network_failure: None,
+            byte_count: 0,
+            elapsed_ms: convert_duration(elapsed),
+            status: SendStatus::Unknown,
+            retry_after_ms: Some(1000),
+            state_recovery: None,
+            save_error: Some(STALL_MESSAGE.to_owned()),
+            is_withdrawn: false,
+            reason: None,
+            queued_ms: 0.0,
+        }
+    }
 }
 
 impl From<SendReport> for SendResult {

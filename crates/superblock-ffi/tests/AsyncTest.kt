@@ -189,15 +189,16 @@ fun main(arguments: Array<String>) =
             // The blocked thread cannot resume the coroutine, so the cancellation follows the library's result.
             val statuses = mutableListOf<SendStatus>()
             for (timeoutMs in listOf(0u, 60_000u)) {
+                val bytes = "timeout $timeoutMs".toByteArray()
                 val send =
                     launch(start = CoroutineStart.UNDISPATCHED) {
-                        statuses += AsyncWalletClient(client).send(byteArrayOf(1), timeoutMs, isFirstAttempt = true).status
+                        statuses += AsyncWalletClient(client).send(bytes, timeoutMs, isFirstAttempt = true).status
                     }
                 Thread.sleep(1000)
                 send.cancelAndJoin()
-                checkEqual(statuses.size, client.listSends().size)
+                checkEqual(1 + statuses.size, client.listSends().size)
             }
-            checkEqual(listOf(SendStatus.NOT_SENT, SendStatus.UNKNOWN), statuses)
+            checkEqual(listOf(SendStatus.UNKNOWN, SendStatus.UNKNOWN), statuses)
 
             checkWithdrawalAfterCancellation(client)
 

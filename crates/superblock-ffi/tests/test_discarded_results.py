@@ -7,6 +7,7 @@ import subprocess
 import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from unittest.mock import patch
@@ -45,8 +46,8 @@ def interrupt_finished_call(call: Callable[[], object]) -> None:
         call()
 
 
-def cancel_finished_call(call: Callable[[], Awaitable[object]]) -> None:
-    """Cancels the task of `call` once the library has returned."""
+def cancel_finished_call(call: Callable[[], Awaitable[object]], on_cancel: Callable[[], object] = lambda: None) -> None:
+    """Cancels the task of `call` once the library has returned, and calls `on_cancel` before the task resumes."""
 
     async def cancel_task() -> None:
         loop, task = asyncio.get_running_loop(), asyncio.ensure_future(call())
@@ -54,6 +55,7 @@ def cancel_finished_call(call: Callable[[], Awaitable[object]]) -> None:
             await asyncio.sleep(0)
             wait_until(lambda: deliver_result.called)
         task.cancel()
+        on_cancel()
         with pytest.raises(asyncio.CancelledError):
             await task
 
@@ -150,10 +152,35 @@ def test_send_that_is_cancelled_twice_is_stored_before_it_returns(
         asyncio.run(cancel_send())
 
 
+async def discard_first_attempt(client: WalletClient, timeout_ms: int) -> None:
+    """A cancelled first attempt returns its outcome, and the cancellation follows at the next `await`."""
+    with suppress(WalletError.StateFile):
+        await AsyncWalletClient(client).send(b"pay 5", timeout_ms, is_first_attempt=True)
+    await asyncio.sleep(TIMEOUT_SECONDS)
+
+
 @pytest.mark.parametrize("is_withdrawn", [False, True])
 def test_discarded_send_is_stored_again_unless_it_is_withdrawn(
     devnet: Devnet, state_path: str, is_withdrawn: bool
 ) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    cancel_finished_call(
+        lambda: discard_first_attempt(client, 0),
+        lambda: is_withdrawn and client.withdraw_send(compute_transaction_id(b"pay 5")),
+    )
+    assert len(client.list_sends()) == (0 if is_withdrawn else 1)
+
+
+@pytest.mark.parametrize("timeout_ms", [0, 45_000])
+def test_discarded_send_that_cannot_be_stored_is_reported(devnet: Devnet, state_path: str, timeout_ms: int) -> None:
+    client = WalletClient(devnet.network_path, state_path)
+    Path(f"{state_path}.tmp").mkdir()
+    cancel_finished_call(lambda: discard_first_attempt(client, timeout_ms))
+    assert client.sync().state_recovery and not client.list_sends(), "W64"
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_restored_send_is_stored_unless_it_is_withdrawn(devnet: Devnet, state_path: str, is_withdrawn: bool) -> None:
     client = WalletClient(devnet.network_path, state_path)
     result = client.send(b"pay 5", 0, is_first_attempt=True)
     if is_withdrawn:

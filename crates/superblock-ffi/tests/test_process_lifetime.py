@@ -98,6 +98,29 @@ if sys.argv[3] == "fork" and os.fork():
 (os._exit if sys.argv[3] == "crash" else sys.exit)(exit_status)
 """
 
+FAILING_WALLET = """
+import multiprocessing, os, sys, threading
+from superblock import *
+
+def store_result(result):
+    print(result.state_recovery is not None, flush=True)
+    if sys.argv[4] == "fail":
+        raise OSError("the app cannot store the result")
+
+def run_wallet():
+    client = WalletClient(sys.argv[1], sys.argv[2])
+    store_result(client.sync())
+
+if sys.argv[3] == "follower":
+    follower = Follower(WalletClient(sys.argv[1], sys.argv[2]))
+    store_result(follower.wait_for_update().sync)
+else:
+    create_worker = threading.Thread if sys.argv[3] == "thread" else multiprocessing.get_context("fork").Process
+    worker = create_worker(target=run_wallet)
+    worker.start()
+    worker.join()
+"""
+
 
 def run_wallet(source: str, *arguments: str) -> int:
     return subprocess.run([sys.executable, "-c", source, *arguments], timeout=TIMEOUT_SECONDS, check=False).returncode
@@ -124,3 +147,14 @@ def test_notice_is_repeated_after_a_crash_and_not_after_an_exit(devnet: Devnet, 
     Path(state_path).write_text("corrupt")
     endings = [crash, "exit", "exit"]
     assert [run_wallet(SYNCING_WALLET, devnet.network_path, state_path, ending) for ending in endings] == [1, 1, 0]
+
+
+@pytest.mark.parametrize("owner", ["follower", "thread", "process"])
+def test_notice_is_repeated_only_after_an_uncaught_exception(devnet: Devnet, state_path: str, owner: str) -> None:
+    Path(state_path).write_text("corrupt")
+    command = [sys.executable, "-c", FAILING_WALLET, devnet.network_path, state_path, owner]
+    outputs = [
+        subprocess.run([*command, ending], capture_output=True, text=True, timeout=TIMEOUT_SECONDS, check=False).stdout
+        for ending in ["fail", "return", "return"]
+    ]
+    assert outputs == ["True\n", "True\n", "False\n"], "W66"

@@ -89,7 +89,7 @@ def test_cancelled_send_that_cannot_be_stored_says_so(devnet: Devnet, state_path
         asyncio.run(cancel_send(True))
 
 
-def test_send_whose_task_is_cancelled_after_not_sent_returns_that(devnet: Devnet, state_path: str) -> None:
+def test_send_whose_task_is_cancelled_after_not_sent_is_stored(devnet: Devnet, state_path: str) -> None:
     has_returned = threading.Event()
 
     class SignallingClient(WalletClient):
@@ -103,7 +103,7 @@ def test_send_whose_task_is_cancelled_after_not_sent_returns_that(devnet: Devnet
         await asyncio.sleep(0)
         wait_until(has_returned.is_set)
         task.cancel()
-        assert ((await task).status, client.list_sends()) == (SendStatus.NOT_SENT, [])
+        assert ((await task).status, len(client.list_sends())) == (SendStatus.UNKNOWN, 1), "W64"
 
     asyncio.run(cancel_send(SignallingClient(devnet.network_path, state_path)))
 

@@ -1,12 +1,15 @@
 """The client's calls for asyncio."""
 
+from concurrent.futures import Future
 from copy import copy
 from functools import partial
 
+from ._errors import WalletError
 from ._threads import DEFAULT_TIMEOUT_MS, run_async, run_offline_call
 from .superblock import (
     BlockId,
     BlocksResult,
+    Cancellation,
     PaymentResult,
     PaymentsResult,
     SendResult,
@@ -45,11 +48,16 @@ class AsyncWalletClient:
         cancelled at its next `await`.
         """
 
-        def restore_notices(result: SendResult) -> None:
-            # `NOT_SENT` would store the transaction, although the app can get that status and pay again.
-            unknown_result = copy(result)
-            unknown_result.status = SendStatus.UNKNOWN
-            self.client.restore_send(transaction, unknown_result)
+        def complete_send(outcome: Future[SendResult], cancellation: Cancellation) -> SendResult:
+            if not isinstance(outcome.exception(), WalletError.StateFile):
+                result = copy(outcome.result())
+                is_unsent = result.status == SendStatus.NOT_SENT
+                result.status = SendStatus.UNKNOWN
+                self.client.restore_send(transaction, result)
+                if not is_unsent:
+                    return outcome.result()
+            # The first attempt can have ended before its cancellation, which must store it or leave a notice.
+            return self.client.send(transaction, 0, cancellation, True)
 
         return await run_async(
             lambda cancellation: self.client.send(transaction, timeout_ms, cancellation, is_first_attempt),
@@ -57,7 +65,7 @@ class AsyncWalletClient:
             # An error would permit another payment.
             lambda: self.client.send(transaction, 0, None, is_first_attempt),
             lambda outcome: is_first_attempt or not (outcome.exception() or outcome.result().save_error is None),
-            restore_notices,
+            complete_send,
         )
 
     async def list_sends(self) -> list[SentPayment]:

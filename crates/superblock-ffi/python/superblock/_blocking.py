@@ -5,9 +5,13 @@
 
 import atexit
 import sys
+import threading
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from multiprocessing.process import BaseProcess
+from types import FrameType
+from weakref import WeakValueDictionary
 
 from . import superblock as generated
 from ._errors import WalletError
@@ -28,6 +32,13 @@ from .superblock import (
 class Follower(generated.Follower):
     """Reports new tips and the changes of watched payments. Iterate over it with `for` or `async for`."""
 
+    def __init__(
+        self, client: generated.WalletClient, interval_ms: int = 5000, timeout_ms: int = DEFAULT_TIMEOUT_MS
+    ) -> None:
+        super().__init__(client, interval_ms, timeout_ms)
+        # The library's client closes with its last owner, and only `WalletClient.__del__` knows whether it may.
+        self._client = client
+
     def wait_for_update(self, cancellation: Cancellation | None = None) -> FollowUpdate:
         return run_interruptibly(super().wait_for_update, cancellation, self.restore_update)
 
@@ -43,12 +54,26 @@ class Follower(generated.Follower):
 class WalletClient(generated.WalletClient):
     """A light client for one network. Its calls block; those of `AsyncWalletClient` do not."""
 
-    _has_process_crashed = False
+    _may_have_unused_result = False
+
+    def _uniffi_clone_handle(self) -> int:
+        # Every call passes here, whichever constructor has opened the client.
+        used_clients[id(self)] = self
+        return super()._uniffi_clone_handle()  # type: ignore[no-untyped-call, no-any-return]
 
     def __del__(self) -> None:
         # Freeing the client erases the notices of its last result, which a crashed app may not have used.
-        if not self._has_process_crashed:
+        if not (self._may_have_unused_result or self._is_freed_by_failed_worker()):
             super().__del__()  # type: ignore[no-untyped-call]
+
+    @staticmethod
+    def _is_freed_by_failed_worker(
+        get_frame: Callable[[int], FrameType] = sys._getframe,
+        handler: object = vars(BaseProcess)["_bootstrap"].__code__,
+    ) -> bool:
+        """`multiprocessing` calls no hook. Its exception handler frees the variables of the failed function."""
+        caller = get_frame(1).f_back
+        return caller is not None and caller.f_code is handler
 
     def sync(self, timeout_ms: int = DEFAULT_TIMEOUT_MS, cancellation: Cancellation | None = None) -> SyncResult:
         return run_interruptibly(partial(super().sync, timeout_ms), cancellation, self.restore_result)
@@ -132,7 +157,28 @@ class WalletClient(generated.WalletClient):
                 raise WalletError.Listener(f"the listener threw an exception: {error!r}") from error
 
 
-@atexit.register
+used_clients: WeakValueDictionary[int, WalletClient] = WeakValueDictionary()
+report_thread_exception = threading.excepthook
+
+
 def record_crash() -> None:
-    """Records whether an uncaught exception has ended the process, before the interpreter's teardown clears that."""
-    WalletClient._has_process_crashed = hasattr(sys, "last_value")
+    """Keeps the stored notices of the open clients."""
+    for reference in used_clients.valuerefs():
+        if client := reference():
+            client._may_have_unused_result = True
+
+
+def handle_thread_exception(arguments: threading.ExceptHookArgs) -> None:
+    if arguments.exc_type is not SystemExit:
+        record_crash()
+    report_thread_exception(arguments)
+
+
+threading.excepthook = handle_thread_exception
+
+
+@atexit.register
+def handle_exit() -> None:
+    """Looks for an uncaught exception before the interpreter's teardown clears it."""
+    if hasattr(sys, "last_value"):
+        record_crash()

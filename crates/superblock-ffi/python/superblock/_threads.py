@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
 from ._errors import WalletError
-from .superblock import Cancellation, disable_progress_listeners
+from .superblock import Cancellation, disable_progress_listeners, wait_for_abandoned_calls
 
 Result = TypeVar("Result")
 
@@ -28,6 +28,7 @@ def end_running_calls() -> None:
         cancellation.cancel()
     for thread in calls:
         thread.join()
+    wait_for_abandoned_calls()
 
 
 class UndoableCall(Generic[Result]):
@@ -132,13 +133,13 @@ async def run_async(
     undo: Callable[[Result], None] | None = None,
     offline_call: Callable[[], Result] | None = None,
     overrides_cancellation: Callable[[Future[Result]], bool] = lambda _: False,
-    restore_notices: Callable[[Result], None] = lambda _: None,
+    complete_outcome: Callable[[Future[Result], Cancellation], Result] = lambda outcome, _: outcome.result(),
 ) -> Result:
     """Returns the result of `call`. Cancelling the task cancels it, and waits until it has ended.
 
     `undo` gets a result that the cancellation discards. If no thread can start, `offline_call` blocks the event loop.
-    If `overrides_cancellation` accepts the outcome of a cancelled call, the task gets it, and is cancelled afterwards.
-    `restore_notices` gets such a result first, because `asyncio.wait_for` and `asyncio.gather` can still discard it.
+    If `overrides_cancellation` accepts the outcome of a cancelled call, the task gets what `complete_outcome` makes of
+    it, and is cancelled afterwards. `asyncio.wait_for` and `asyncio.gather` can still discard that.
     """
     cancellation, undoable = Cancellation(), UndoableCall(call, undo)
     if not (thread_future := start_thread(undoable.run_call, cancellation)):
@@ -158,9 +159,9 @@ async def run_async(
                     await asyncio.shield(completion)
             if not overrides_cancellation(thread_future):
                 raise
-            if not thread_future.exception():
-                restore_notices(thread_future.result())
+            undoable.undo = None
             defer_cancellation()
+            return complete_outcome(thread_future, cancellation)
         return future.result()
     except BaseException:
         cancellation.cancel()
