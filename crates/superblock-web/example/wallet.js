@@ -3,8 +3,15 @@
 
 import { WalletClient } from "./superblock/index.js";
 
+const NETWORK_FAILURES = { no_network: "this device is offline", no_entry: "no entry can be reached" };
+const SILENCE_TIMEOUT_MS = 1000;
+
 const form = /** @type {HTMLFormElement} */ (document.getElementById("payment"));
 const input = /** @type {HTMLInputElement} */ (document.getElementById("transaction"));
+
+let lastStatus = "";
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let silenceTimer;
 
 /** @param {string} id @param {unknown} value */
 function showText(id, value) {
@@ -13,6 +20,8 @@ function showText(id, value) {
 
 /** @param {string} status @param {import("./superblock/index.js").BlockId | null | undefined} tip */
 function showTip(status, tip) {
+  clearTimeout(silenceTimer);
+  lastStatus = status;
   showText("status", status);
   showText("height", tip?.height.toLocaleString("en") ?? "");
   showText("hash", tip?.hash ?? "");
@@ -22,13 +31,21 @@ function showTip(status, tip) {
 function showProgress({ phase, answeredPeerCount, receivedByteCount, expectedWaitMs }) {
   const wait = expectedWaitMs === null ? "" : `, queued for ${Math.ceil(expectedWaitMs / 1000)} s`;
   showText("progress", `${phase}: ${answeredPeerCount} peers, ${receivedByteCount} bytes${wait}`);
+  // An unanswered sync reports its refusal only much later.
+  clearTimeout(silenceTimer);
+  if (answeredPeerCount > 0) {
+    showText("status", lastStatus);
+  } else if (lastStatus === "Verified") {
+    silenceTimer = setTimeout(showText, SILENCE_TIMEOUT_MS, "status", "Waiting for an entry, so this tip may be old");
+  }
 }
 
 /** @param {WalletClient} client */
 async function showSends(client) {
-  const rows = (await client.listSends()).map(({ id, status, confirmationCount }) => {
+  const rows = (await client.listSends()).map(({ id, status, confirmationCount, isStable }) => {
     const row = document.createElement("tr");
-    for (const value of [id, status, confirmationCount ?? 0]) {
+    // A stable send's count is no longer updated.
+    for (const value of [id, status, `${confirmationCount ?? 0}${isStable ? " or more" : ""}`]) {
       row.insertCell().textContent = String(value);
     }
     return row;
@@ -39,11 +56,15 @@ async function showSends(client) {
 /** @param {WalletClient} client */
 async function sendPayment(client) {
   showText("error", "");
-  const { saveError } = await client.send(new TextEncoder().encode(input.value));
+  const text = input.value;
+  const { saveError } = await client.send(new TextEncoder().encode(text));
   if (saveError) {
     throw new Error(`not stored, so send it again: ${saveError}`);
   }
-  form.reset();
+  // The user may have typed the next transaction meanwhile.
+  if (input.value === text) {
+    form.reset();
+  }
   await showSends(client);
 }
 
@@ -66,7 +87,8 @@ async function runWallet() {
   await showSends(client).catch(() => {});
 
   for await (const update of client.follow({ intervalMs: 1000 })) {
-    showTip(update.status === "verified" ? "Verified" : `Cannot decide: ${update.message}`, update.tip);
+    const cause = update.networkFailure === null ? update.message : NETWORK_FAILURES[update.networkFailure];
+    showTip(update.status === "verified" ? "Verified" : `Cannot decide: ${cause}`, update.tip);
     const agreedCount = update.peers.filter((peer) => peer.outcome === "agreed").length;
     showText(
       "peers",

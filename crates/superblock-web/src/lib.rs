@@ -95,6 +95,12 @@ fn create_progress_listener(on_progress: Function) -> ProgressListener {
     Arc::new(move |progress| _ = on_progress.call1(&JsValue::NULL, &convert_result(Fields(progress))))
 }
 
+/// See [`wallet::compute_transaction_id`].
+#[wasm_bindgen(js_name = computeTransactionId)]
+pub fn compute_transaction_id(bytes: &[u8]) -> String {
+    wallet::compute_transaction_id(bytes).to_string()
+}
+
 /// A [`Wallet`] with its storage.
 #[wasm_bindgen]
 #[derive(Clone)]

@@ -72,6 +72,28 @@ test("the example shows progress, rejects the fork, confirms a payment and resum
   assert.equal(await page.textContent("#error"), "");
 });
 
+test("the example keeps later input, fits a phone, and shows neither a frozen count nor a stale status", async (context) => {
+  const { state, networkText } = await startHoldingEntry(context);
+  state.isHolding = false;
+  const page = await (await createProfile(context)).openExample(networkText);
+  await page.setViewportSize({ width: 320, height: 640 });
+  await waitForText(page, "#status", /^Verified$/);
+  state.isHolding = true;
+  await page.getByLabel("Transaction").fill("pay 6 to Bob");
+  await page.getByRole("button", { name: "Send" }).click();
+  await page.getByLabel("Transaction").fill("pay 7");
+  await waitForText(page, "#status", /^Waiting for an entry/);
+  await waitForText(page, "#status", /^Cannot decide: no entry can be reached$/);
+  state.isHolding = false;
+  await waitForText(page, "#status", /^Verified$/);
+  await page.locator("#sends").filter({ hasText: "or more" }).waitFor({ timeout: 120_000 });
+  assert.equal(await page.getByLabel("Transaction").inputValue(), "pay 7");
+  assert.ok((await page.locator("#sends td").first().boundingBox())!.width > 200);
+  if (process.env["SCREENSHOT_PATH"]) {
+    await page.screenshot({ path: process.env["SCREENSHOT_PATH"], fullPage: true });
+  }
+});
+
 test("a new page syncs from the stored tip", async (context) => {
   const profile = await createProfile(context);
   const syncInNewPage = async () => {

@@ -10,7 +10,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 import { gzipSync } from "node:zlib";
-import { type CallOptions, type Progress, type StateStorage, WalletClient, type WalletErrorCode } from "superblock";
+import {
+  type CallOptions,
+  type Progress,
+  type StateStorage,
+  WalletClient,
+  type WalletErrorCode,
+  computeTransactionId,
+} from "superblock";
 import {
   BROKEN_ENTRIES,
   type DevnetNode,
@@ -195,7 +202,7 @@ test("a freeze during a sync's first read of the storage starts the sync again",
   await devnet.expectHonestTip(await client.sync({ timeoutMs: 10_000 }));
 });
 
-test("a send waits for a stalled storage until 1 s after its timeout", { todo: "W61: expected to fail" }, async () => {
+test("a send waits for a stalled storage until 1 s after its timeout", async () => {
   const measureSend = async (_: unknown, stalledIndex: number) => {
     const storage = new MemoryStorage();
     const client = await WalletClient.open(devnet.networkText, { storage });
@@ -207,6 +214,26 @@ test("a send waits for a stalled storage until 1 s after its timeout", { todo: "
   };
   const durationsMs = await Promise.all(Array.from({ length: 3 }, measureSend));
   assert.ok(Math.max(...durationsMs) < 3000, `${durationsMs} ms`);
+});
+
+test("an aborted send whose slow write succeeds gives no stateRecovery, and one whose write fails does", async () => {
+  const getRecovery = async (isFull: boolean) => {
+    const storage = Object.assign(new MemoryStorage(), { swapStart: sleep(2500), isFull });
+    const client = await WalletClient.open(devnet.networkText, { storage });
+    assert.ok((await client.send(Buffer.from("aborted"), { signal: AbortSignal.timeout(100) })).saveError);
+    await storage.swapStart;
+    return [(await client.listSends()).length, (await client.sync()).stateRecovery !== null];
+  };
+  const expected = [
+    [1, false],
+    [0, true],
+  ];
+  assert.deepEqual(await Promise.all([false, true].map(getRecovery)), expected, "W89");
+});
+
+test("computeTransactionId gives the id of a send", async () => {
+  const [client, transaction] = [await WalletClient.open(devnet.networkText), Buffer.from("pay 5")];
+  assert.equal(await computeTransactionId(transaction), (await client.send(transaction, { timeoutMs: 0 })).id);
 });
 
 test("a send that another client withdraws before a connection is ready never leaves", async (context) => {

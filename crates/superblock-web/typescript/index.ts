@@ -135,6 +135,20 @@ async function runCall<Result>(
 
 let moduleLoad: Promise<unknown> | undefined;
 
+function loadModule(): Promise<unknown> {
+  return (moduleLoad ??= initializeModule({ module_or_path: runtime.loadModule() }).catch((error: unknown) => {
+    moduleLoad = undefined;
+    throw error;
+  }));
+}
+
+/** Returns the id of `transaction` in hexadecimal, without using the network. */
+export async function computeTransactionId(transaction: Uint8Array): Promise<string> {
+  checkBytes("transaction", transaction);
+  await loadModule();
+  return wasm.computeTransactionId(transaction);
+}
+
 /** A light client for one network. It holds no socket or timer between calls, which run one at a time. */
 export class WalletClient {
   readonly #client: wasm.Client;
@@ -155,10 +169,7 @@ export class WalletClient {
       const hasValidIndex = indexMethods.every((method) => typeof method === "function");
       checkArgument(hasValidIndex, "storage.sendIndex", "load and store");
     }
-    await (moduleLoad ??= initializeModule({ module_or_path: runtime.loadModule() }).catch((error: unknown) => {
-      moduleLoad = undefined;
-      throw error;
-    }));
+    await loadModule();
     const createStorage = (genesisHash: string) =>
       storage ?? (globalThis.indexedDB && new IndexedDbStorage(genesisHash));
     // The listener runs outside the module, so it may throw and may call the client.
