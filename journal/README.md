@@ -90,6 +90,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [population-model](population-model.md) | Overload on a virtual clock | |
 | [promise-check-0.5](promise-check-0.5.md) | Checking the promises of 0.5 on real processes | |
 | [prover-speed](prover-speed.md) | Prover CPU per sync | |
+| [polls](polls.md) | Where polls and confirmations go | |
 | [queries-on-the-scheduler](queries-on-the-scheduler.md) | Sends, searches, polls and lists on the scheduler | |
 | [range-table](range-table.md) | One table of requested ranges | |
 | [readiness](readiness.md) | When a node vouches for its tip | partly: [readiness-by-proof](readiness-by-proof.md) |

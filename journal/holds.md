@@ -85,5 +85,5 @@ The population model, with 20 nodes, no monitors, a scale of 200 and seeds 1 to 
    and put it first in `controls::list_machines`. Without a floor, a firewall that passes only the entry would let it hide the honest peer.
 4. **After a crash, held syncs wait for the mark's 8 s and then for a window.** With monitors, option 3 would end that when the peer is marked.
 5. **A peer with several machines gets every sync's request at each**, and a dead replica a full attempt. That needs a relay request for one machine's claim. Known tips are not relayed either.
-6. **Sends, confirmations and polls go to the peers.** The first two are admitted by each peer's tickets. Polls are not.
+6. **Sends and the confirmations of recent payments go to the peers**, whose tickets admit them. [Polls and other proofs](polls.md) go to the listed entries.
 7. **The models** have no packet limit for each node, no monitors, no listed entries and no phones with an old list.

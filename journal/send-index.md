@@ -14,7 +14,7 @@ A writer stores the state and then the index, each by compare-and-swap. A reader
 The comparison is the one that an open client already made with its last contents.
 
 That comparison explained missing records by a count of removals, which a backup of another history can exceed. An id for each history would not help, because two backups of one wallet diverge too.
-So the state lists its last 4,096 removed ids, and only removals beyond those are explained by their count.
+So the state lists up to 2,048 of its last removed ids, and only removals beyond those are explained by their count.
 
 | place of that list | result |
 |---|---|

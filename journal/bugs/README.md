@@ -127,9 +127,11 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w79-python-exit-and-main-thread](w79-python-exit-and-main-thread.md) | W79: Python does not exit beside a follower, and calls fail after the main thread |
 | [w80-fork-inherits-watchlist-lock](w80-fork-inherits-watchlist-lock.md) | W80: a forked child deadlocks on the watchlist |
 | [w81-state-recovery-reported-twice](w81-state-recovery-reported-twice.md) | W81: one corruption gives `state_recovery` twice |
+| [w82-follower-stops-polling](w82-follower-stops-polling.md) | W82: a follower noticed the end of an outage minutes late |
 | [w83-npm-package-lacks-calls](w83-npm-package-lacks-calls.md) | W83: the npm package lacks two calls, and its dependency |
 | [w84-node-aborts-slow-connect](w84-node-aborts-slow-connect.md) | W84: Node never reaches a distant entry with two address families |
 | [w85-send-stays-with-websocket-entry](w85-send-stays-with-websocket-entry.md) | W85: after one call behind a firewall, sends went to one entry |
+| [w89-false-recovery-after-slow-write](w89-false-recovery-after-slow-write.md) | W89: an aborted send with a slow write gave a false `stateRecovery` |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |
@@ -233,6 +235,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [o42-path-not-utf-8](o42-path-not-utf-8.md) | O42: four commands panicked on a path that is not UTF-8 |
 | [o43-key-path-resolved](o43-key-path-resolved.md) | O43: `backup` failed after an update of the key's secret |
 | [o44-manual-and-tools](o44-manual-and-tools.md) | O44, O45, O46: the manual's steps failed, a check was slow, and a page hid dead entries |
+| [o47-example-wallet](o47-example-wallet.md) | O47: the example wallet showed stale results |
 | [o48-admission-reads-host-usage](o48-admission-reads-host-usage.md) | O48, in part: admission measured the host's cores |
 | [o49-damaged-key-passes](o49-damaged-key-passes.md) | O49: a key file with a flipped bit passed every check |
 | [o50-restore-from-running-node](o50-restore-from-running-node.md) | O50: a restore from a running node's directory installed a corrupt store |
@@ -254,6 +257,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [k11-crash-loses-accepted-transactions](k11-crash-loses-accepted-transactions.md) | K11: a crash lost the accepted transactions |
 | [k13-cut-log-and-unknown-network](k13-cut-log-and-unknown-network.md) | K13: a copy with a cut log, and a directory of unknown network |
 | [k16-silent-damage-found-late](k16-silent-damage-found-late.md) | K16: silent damage is found only by the next scrub |
+| [k17-false-retry-time](k17-false-retry-time.md) | K17: `retry_after_ms` was a hostile entry's 900 s |
 | [k18-honest-peers-get-long-marks](k18-honest-peers-get-long-marks.md) | K18: honest peers get marks of 10 minutes |
 | [k20-names-deadlock-joint-start](k20-names-deadlock-joint-start.md) | K20: over 32 health-gated names deadlocked a joint start |
 | [k24-fork-fills-disk](k24-fork-fills-disk.md) | K24: one heavier fork has no bound but the disk |

@@ -11,11 +11,34 @@ Failing every load until the swap settles was rejected: one swap that never sett
 
 **Test.** `a first attempt whose write outlasts a timeout or a signal permits no other payment` in `node.test.ts`.
 
-**Cost.** A write that ends over 1 s after the call's timeout gives `save_error`, although it may succeed. A file is still read and written by blocking calls, which no timeout can end.
+**Cost.** A write that ends over 1 s after the call's timeout gives `save_error`, although it may succeed.
 
 ## Found by testing the fix
 
 A slow first read of a sync had counted as a suspension. The first correction hid a real freeze during that read too, so the sync ended with `deadline`.
 A freeze is now a gap of over 5 s between two polls of the wait, which a timer makes while the storage is merely slow. Test: `a freeze during a sync's first read of the storage starts the sync again`.
 
-**Open.** Each wait for the storage has its own second of grace, so a call with two waits after its timeout returns 2 s late instead of 1 s. Expected failure: `a send waits for a stalled storage until 1 s after its timeout`.
+Each wait for the storage had its own second of grace, so a call with two waits after its timeout returned 2 s late. All waits now end 1 s after the deadline or the cancellation.
+Test: `a send waits for a stalled storage until 1 s after its timeout`.
+
+## A state file that stalls
+
+No timeout interrupts a system call on a file, so the bindings waited as long as the disk did.
+
+| option | result |
+|---|---|
+| An asynchronous file storage, like the browser's | Every read would use a copy, and `list_sends` and the check before an upload need a fresh one. Not built. |
+| A thread for each operation | Each needs its call's deadline, and a writer of another call can hold the lock. Not built. |
+| **The bindings run each call on a thread, and watch it** | Built. After the timeout or cancellation, the caller returns once one operation has taken 850 ms. The thread finishes, and restores the notices of its result. |
+
+A send then returns `unknown` with `save_error`, and any other call a state error or its cancellation. Python's exit waits for those threads, because a send that Ctrl-C has interrupted has no other result.
+Tests: `test_stalled_storage.py`, in which the send index is a FIFO.
+
+**Cost.** A thread for each call, on which the progress listener now runs. A write of over 850 ms at the call's end gives `save_error`, although it may succeed.
+
+**Open.** The Rust library still waits for the file. A binding's call is also late by a sequence of operations that each take less than 850 ms.
+
+## K22 and K42
+
+One recorded `confirm` took 32.2 s with a timeout of 30 s. `calls_end_at_their_timeouts_despite_tickets_and_stalls` finds no such delay with tickets and stalling peers, so the last write or a starved process are the likelier causes. It was not reproduced.
+A send whose peers all stall after the handshake tries four groups for 6 s each, within its timeout. It stays so: the next group can have the one peer that answers.

@@ -22,4 +22,8 @@ An index that a second user could not read failed every call, although the state
 
 The removed ids first needed a format 6. An open client of 0.5.0 that could not read it used its last copy, and transmitted a withdrawn send (5 of 5 runs). They are now [stored in format 5](../send-index.md).
 
-A state of an earlier release has no index until this release first writes it, so a restore before that write is not noticed.
+A state of an earlier release has no index until this release first writes it. Release 0.4.0 has the same record in its lock file, which now serves as the index if the state is missing,
+or is of that release and has another checksum than the lock file names. Test: `lock_file_of_version_4_reveals_a_restore_and_keeps_its_withdrawal`. Release 0.5.0 records nothing outside the state, so its restore is the limit above.
+
+Release 0.5.0 reads the removed ids as withdrawals. When it repaired a restored state, it added 4,096 of them, and so evicted the real ones. The list now takes at most half of the room that the withdrawals leave.
+Test: `repair_by_release_0_5_evicts_no_withdrawal`. Cost: beyond 2,048 removals, and in a state that is full of withdrawals, removals are only counted, as in 0.5.0.

@@ -27,3 +27,7 @@ A tip that only extends the last one is still stored as reported, so that a plai
 - An idle client's deferred erasure removed the `state_recovery` of a later loss, because both had the same text. The text now ends with a number that is unique to the loss, which replaces `keep_state_recovery`.
   Dropping the erasure after any other client's write would have made two alternating clients repeat a notice for ever. Test: `deferred_erasure_keeps_the_state_recovery_of_a_later_loss`.
 - Python frees a client also after an uncaught exception and in a forked child, which erased the notices (9 of 9 runs). Neither does so now. Test: `test_notice_is_repeated_after_a_crash_and_not_after_an_exit`.
+- The same happened if a `Follower` owned the client, and after an exception that ended a thread or a `multiprocessing` worker. A follower now holds its Python client, `threading.excepthook` marks the open clients,
+  and a client that the worker's exception handler frees stays open. Never closing a freed client was rejected, because an app with a client for each call would get each notice for ever.
+  Test: `test_notice_is_repeated_only_after_an_uncaught_exception`. An exception that the app or an executor catches is no crash, so the client closes as usual.
+- A notice of 0.5.0 has no number, so the deferred erasure still removed a later one. The first client that reads such a notice now numbers it. Test: `deferred_erasure_keeps_an_equal_state_recovery_of_release_0_5`.

@@ -15,7 +15,9 @@ staller delays a proven payment no longer. A location that is not earlier is not
 | **Ask all until a proven block is stable** | Built. The count is exact while it can change a wallet's decision, and otherwise a true count of at least k. |
 | Ask two peers | It passes the case, and fails against two hostile peers. |
 | Reject blocks that repeat a transaction | A change of the consensus, under which stored chains could be invalid. |
-| A signed bit in each claim: "my last k blocks repeat a transaction" | Not built. It would cost nothing on an ordinary chain, but a claim has no spare field that wallets and relays of 0.5.0 pass on, and nodes would look up every mined transaction. It is the way to remove the cost below. |
+| A signed bit in each claim: "my last k blocks repeat a transaction" | Not built. It would cost nothing on an ordinary chain, but a claim has no spare field that wallets and relays of 0.5.0 pass on, and nodes would look up every mined transaction. |
+| That bit as a fixed node in the claim's Merkle path | Not built. Old wallets and relays pass any node on, and a claim without it counts as unknown. It would remove the cost below, but add 20 bytes to each claim of every sync, and halve the claims for one signature from 32 to 16. |
+| A bit in `list_version`, or in an ancestor's hash | Old wallets would download a list, or lose an ancestor. |
 
 **Found in the fix**, by a model that tested it and wrote none of it. With a fixed 2 s, the honest peers were too late on a link with a round trip of 600 ms.
 
@@ -23,5 +25,7 @@ staller delays a proven payment no longer. A location that is not earlier is not
 
 **Cost.** `confirm` of a payment that is less than k deep makes 8 connections instead of 1, and takes 8 round trips instead of 5 in the virtual network. Each of those peers learns the id. A follower or a send pays that once,
 with its sample of 3 peers. The `load` command confirms old payments, so its figures do not show this cost.
+
+A listed entry is asked first, which makes 9 connections.
 
 Five tests required one request for such a payment. They now require exactly one for each stable payment, and exactly one from each peer for the others.

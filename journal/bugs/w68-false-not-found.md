@@ -10,7 +10,14 @@ Found by a model that tested the wallet and wrote none of it. Also listed as K8.
 
 **Tests.** `failure_is_never_reported_as_not_found` and `a_payment_is_unknown_if_the_connects_to_one_peer_fail_in_any_way`. They and two more had required `not_found` beside a silent peer, and now require `unknown`.
 
-**Cost.** One peer that answers the sync and then fails makes an absent payment `unknown`. Later calls replace that peer if the list has 12 others. On a shorter list, a follower of an absent payment then
-asks all peers in each sync, and waits 8 s for that one (W88).
+**Cost.** One peer that answers the sync and then fails makes an absent payment `unknown`. Later calls replace that peer if the list has 12 others. On a shorter list, a follower of an absent payment
+waits 8 s for that one in each sync (W88).
 
-**Limit.** Absence has no proof. If all asked peers are hostile, or the honest ones lack the payment's block, a mined payment is still `not_found`. A follower asks 3 peers in most of its syncs.
+**Limit.** Absence has no proof. If all asked peers are hostile, or the honest ones lack the payment's block, a mined payment is still `not_found`.
+
+## A follower's sample
+
+After a first `not_found`, a follower asked only 3 peers, whose denials gave `not_found` again. With 7 hostile peers of 8, most updates thus hid a payment that had been mined since.
+It now asks all of them while a watched payment is neither mined nor pending. Reporting a sample's denials as `unknown` would cost nothing, but the status would alternate, and the confirmation would still be late.
+
+Test: `seven_denying_peers_hide_no_mined_payment_from_any_update`. Cost: such a sync makes 8 connections instead of 3.

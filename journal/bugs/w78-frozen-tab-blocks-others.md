@@ -22,3 +22,9 @@ A tab of 0.5.0 does not count its swaps. If it wrote between the two transaction
 IndexedDB cannot make a write depend on a value without JavaScript, and a new database version would lock the old tabs out. So each swap records the checksum of its bytes.
 For 30 days after a swap has found other bytes, swaps compare inside their write, as in 0.5.0. A frozen tab can then block the others again, which costs them time and no data.
 The undo remains for an old tab's first write to a state that no old tab has written for 30 days. Test: `a swap never replaces the bytes that a tab of release 0.5.0 has stored since its read`.
+
+## Why that first write remains (W89)
+
+Without the tab's JavaScript, the only condition of an IndexedDB write is that a key is absent. A tab of 0.5.0 changes only the value of an existing key, and leaves no trace before its first write.
+So a write either compares in JavaScript, and a frozen tab blocks all others, or it can overwrite that one write until its undo. No schedule avoids both.
+The second needs a tab that was loaded before the site's upgrade, has not written for 30 days or at all, and writes between another tab's two transactions. The first needs only a frozen tab.
