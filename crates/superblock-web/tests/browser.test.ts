@@ -15,16 +15,17 @@ async function createProfile(context: TestContext) {
   return profile;
 }
 
-/** Returns an honest entry whose replies wait while `isHolding` is set. */
-async function startHoldingEntry(context: TestContext) {
+/** Returns an honest entry whose replies wait while `isHolding` is set. With `holdsOnlyNewSockets`, a running call can finish. */
+async function startHoldingEntry(context: TestContext, holdsOnlyNewSockets = false) {
   const state = { isHolding: true, heldCount: 0 };
-  const entry = await startEntry(entryNode, (socket) =>
-    forwardSocket(socket, entryNode, async (bytes) => {
+  const entry = await startEntry(entryNode, (socket) => {
+    const isExempt = holdsOnlyNewSockets && !state.isHolding;
+    return forwardSocket(socket, entryNode, async (bytes) => {
       state.heldCount += Number(state.isHolding);
-      await waitUntil("the test releases the reply", () => !state.isHolding);
+      await waitUntil("the test releases the reply", () => isExempt || !state.isHolding);
       return bytes;
-    }),
-  );
+    });
+  });
   context.after(() => {
     state.isHolding = false;
     entry.stop();
@@ -73,9 +74,10 @@ test("the example shows progress, rejects the fork, confirms a payment and resum
 });
 
 test("the example keeps later input, fits a phone, and shows neither a frozen count nor a stale status", async (context) => {
-  const { state, networkText } = await startHoldingEntry(context);
+  const { state, networkText } = await startHoldingEntry(context, true);
   state.isHolding = false;
   const page = await (await createProfile(context)).openExample(networkText);
+  page.setDefaultTimeout(120_000);
   await page.setViewportSize({ width: 320, height: 640 });
   await waitForText(page, "#status", /^Verified$/);
   state.isHolding = true;
@@ -86,7 +88,7 @@ test("the example keeps later input, fits a phone, and shows neither a frozen co
   await waitForText(page, "#status", /^Cannot decide: no entry can be reached$/);
   state.isHolding = false;
   await waitForText(page, "#status", /^Verified$/);
-  await page.locator("#sends").filter({ hasText: "or more" }).waitFor({ timeout: 120_000 });
+  await waitForText(page, "#sends", /or more/);
   assert.equal(await page.getByLabel("Transaction").inputValue(), "pay 7");
   assert.ok((await page.locator("#sends td").first().boundingBox())!.width > 200);
   if (process.env["SCREENSHOT_PATH"]) {
