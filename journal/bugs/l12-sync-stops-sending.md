@@ -14,3 +14,7 @@ The simulator's new check found two more such states: every claim had been lost 
 **Result.** 0 of 2,428 and 2 of 2,342 syncs refused, at 10% loss. Those two were not traced.
 
 **Cost.** None.
+
+**A fourth state.** That check failed for 3 of 15,200 syncs. A flood had stopped the link's clock before any peer had answered, so no request was ever due for a repeat,
+and the requests that test a flood went only to peers that had answered. After 2 s they now go to the asked peers in turn, one a second.
+Test: `a_flood_before_the_first_claim_does_not_stop_the_requests`.

@@ -181,3 +181,33 @@ fn a_live_peer_that_must_answer_directly_gets_no_full_attempt_at_first() {
         assert!(datagrams.len() <= 6 && *connection_count == 0, "{datagrams:?}, {connection_count} connects");
     }
 }
+
+/// Without monitors, only the answers of peers show that the link to the peers works.
+#[test]
+fn control_requests_go_to_the_entry_of_an_attested_sync_and_need_no_connect() {
+    let peer = SimulatedPeer::from_prover(&HONEST).add_partition(FAULT_TIME..to_duration(100_000));
+    for entry in [create_busy_node(), SimulatedPeer::from_prover(&HONEST)] {
+        for setup in set_up_syncs(std::slice::from_ref(&peer), &vec![entry; 3]) {
+            let record = setup.run_sync();
+            assert_adopts_honest_tip(&record);
+            let others = &record.peers[1..];
+            assert_eq!(count_requests(others) == 0, !setup.monitors.is_empty(), "seed {}", setup.seed);
+            assert!(others.iter().all(|peer| peer.connection_count == 0), "seed {}", setup.seed);
+        }
+    }
+}
+
+/// The only honest peer returns during its window, and its link then passes only the relays' requests.
+#[test]
+fn a_full_attempt_asks_the_entry_again_for_the_claim() {
+    let honest = SimulatedPeer::from_prover(&HONEST).alter_datagrams(|context, request, actions| {
+        let is_relayed = matches!(request, DatagramRequest::Claim { tag, .. } if *tag == Tag::default());
+        if is_relayed && context.now >= to_duration(2000) { actions } else { Vec::new() }
+    });
+    let honest = SimulatedPeer { connect_delay: Duration::from_secs(60), ..honest };
+    for setup in set_up_syncs(&[honest], &[create_busy_node()]) {
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert!(!record.peers[0].claims.is_empty(), "seed {}", setup.seed);
+    }
+}

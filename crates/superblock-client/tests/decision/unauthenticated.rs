@@ -7,7 +7,7 @@ use superblock_proof::Prover;
 use superblock_responder::encode_update;
 use superblock_simulator::{DatagramService, SimulatedPeer, SyncRecord, SyncSetup};
 use superblock_testkit::{
-    adversary::{Action, Fault, Strategy},
+    adversary::{Action, Fault, RelayFault, Strategy},
     chains::build_false_claim,
 };
 use superblock_wire::{
@@ -170,6 +170,24 @@ fn a_flood_of_datagrams_does_not_stop_the_timeouts() {
         assert_adopts_honest_tip(&record);
         assert_eq!(record.outcome.peers[0].outcome, PeerOutcome::Silent);
         assert_ends_within(&record, 20_000);
+    }
+}
+
+/// No relay works, and each honest peer loses its first request.
+#[test]
+fn a_flood_before_the_first_claim_does_not_stop_the_requests() {
+    let relay = SimulatedPeer { relay_fault: RelayFault::OmitAll, ..SimulatedPeer::from_prover(&HONEST) };
+    let flooder = relay.clone().alter_datagrams(|context, _, _| {
+        let noise = [Action::Delay(to_duration(10)), Action::Send(vec![0; 250])];
+        noise.into_iter().cycle().take(if context.index == 0 { 10_000 } else { 0 }).collect()
+    });
+    let honest = relay
+        .clone()
+        .alter_datagrams(|context, _, actions| if context.index == 0 { Vec::new() } else { actions });
+    let peers = [vec![flooder; 3], vec![honest; 9]].concat();
+    for setup in set_up_both_clients(peers) {
+        let record = SyncSetup { entries: vec![relay.clone()], ..setup }.run_sync();
+        assert_adopts_honest_tip(&record);
     }
 }
 

@@ -187,10 +187,8 @@ pub struct Timeouts {
     /// Whether any peer could answer a control request.
     awaits_controls: bool,
     transmission_count: u64,
-    /// By carrier, whether a peer has answered.
+    /// By carrier, whether any node has answered.
     has_answers: [bool; 2],
-    /// Whether any node has answered by UDP or TCP.
-    has_direct_answer: bool,
     has_had_outage: bool,
     /// Whether the monitors' floor protects the sync against an unheard peer.
     has_floor: bool,
@@ -308,7 +306,13 @@ impl Timeouts {
 
     /// Returns whether any node has answered by UDP or TCP.
     pub(crate) fn has_direct_answer(&self) -> bool {
-        self.has_direct_answer
+        self.has_answers.contains(&true)
+    }
+
+    /// Returns whether the answers of `endpoint` are controls. Without a floor only those of peers are: behind a firewall that
+    /// passes only a listed entry, that entry could hide the honest peer.
+    pub fn accepts_controls(&self, endpoint: Endpoint) -> bool {
+        endpoint.peer < self.peer_count || self.has_floor
     }
 
     /// Returns whether the full attempt at `id` has lasted its time, whether or not control requests were answered.
@@ -327,11 +331,10 @@ impl Timeouts {
         carrier: Carrier,
         stamp: SendStamp,
     ) -> Vec<RequestId> {
-        self.has_direct_answer = true;
-        if endpoint.peer >= self.peer_count {
+        self.has_answers[carrier as usize] = true;
+        if !self.accepts_controls(endpoint) {
             return Vec::new();
         }
-        self.has_answers[carrier as usize] = true;
         self.machines.entry(endpoint).or_default().has_replied = true;
         if self.awaits_overloaded_machines && !self.has_floor && stamp.may_follow_flood(&self.clock) {
             return Vec::new();

@@ -1,4 +1,7 @@
 //! When and to whom the control requests go that the verifier's timeouts need. An omitted one only delays a timeout.
+//!
+//! Peers have not admitted the sync. So an attested sync's control request asks its listed entry again for the missing ones. Its
+//! answer can also bring such a claim, or say that it is pending, and either ends the attempt.
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -15,6 +18,12 @@ const STREAM_STEP: usize = 5;
 const UNDOUBLED_STEP_COUNT: usize = 6;
 /// Once unrequested bytes have stopped the clock for this long, prompt answers must show that they do not fill the link.
 const FLOOD_DURATION: Duration = Duration::from_millis(500);
+/// The interval of those requests while no peer has answered. Each can start a further flood.
+const UNANSWERED_FLOOD_INTERVAL: Duration = Duration::from_secs(1);
+/// The steps without an answer that go to the entry.
+const ENTRY_STEP_COUNT: usize = 2;
+/// The time that a control request to an entry gets for its batch.
+const BATCH_ALLOWANCE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct Controls {
@@ -69,13 +78,23 @@ impl Controls {
             .copied()
             .filter(|_| !state.may_be_loaded() && !self.is_lagging);
         let carrier = if datagram_time <= now { Carrier::Datagram } else { Carrier::Stream };
-        self.send_step(state, carrier, burst_count.unwrap_or(1));
+        let entry = find_entry(state, carrier).filter(|entry| {
+            self.step_count < ENTRY_STEP_COUNT && self.prompt_machine.is_none_or(|own| own == *entry)
+        });
+        match entry {
+            Some(entry) => {
+                let id = state.open_relay_request(entry, &state.list_attempted_peers());
+                self.send_request(state, id, carrier)
+            }
+            None => self.send_step(state, &list_machines(state, carrier), carrier, burst_count.unwrap_or(1)),
+        }
         self.step_count += 1;
         // The link may have begun to filter datagrams.
         if carrier == Carrier::Datagram && (stream_time <= now || self.step_count % 8 == STREAM_STEP) {
-            self.send_step(state, Carrier::Stream, 1);
+            self.send_step(state, &list_machines(state, Carrier::Stream), Carrier::Stream, 1);
         }
-        let timeout = state.table.get_retransmission_timeout() - state.table.get_spread_allowance();
+        let timeout = state.table.get_retransmission_timeout() - state.table.get_spread_allowance()
+            + BATCH_ALLOWANCE * u32::from(entry.is_some());
         let interval = match self.step_count < STEP_REQUEST_COUNTS.len() && !self.is_lagging {
             true => timeout,
             false => {
@@ -90,26 +109,39 @@ impl Controls {
     fn test_flood(&mut self, state: &mut SyncState) {
         let run_time = state.clock().run_time();
         let threshold = if self.flood_request_time.is_some() { FLOOD_DURATION / 20 } else { FLOOD_DURATION };
-        if state.clock().refundable_duration() >= threshold
-            && state.evidence().policy().uses_datagrams
-            && self.flood_request_time.is_none_or(|time| time + state.get_hedge_delay() / 4 <= run_time)
-        {
+        if state.clock().refundable_duration() < threshold || !state.evidence().policy().uses_datagrams {
+            return;
+        }
+        let (mut machines, mut interval) =
+            (list_machines(state, Carrier::Datagram), state.get_hedge_delay() / 4);
+        // The stopped clock repeats no request, and the only one to an honest peer may have been lost.
+        if machines.is_empty() && state.is_flooded() {
+            let peers = state.evidence().list_drawn_peers().filter(|(index, peer)| {
+                peer.is_asked && peer.wrong_reply.is_none() && state.evidence().uses_datagrams(*index)
+            });
+            machines.extend(peers.flat_map(|(index, _)| state.list_machines(index)));
+            interval = UNANSWERED_FLOOD_INTERVAL;
+        }
+        if self.flood_request_time.is_none_or(|time| time + interval <= run_time) {
             self.flood_request_time = Some(run_time);
-            self.send_step(state, Carrier::Datagram, 1);
+            self.send_step(state, &machines, Carrier::Datagram, 1);
         }
     }
 
-    /// Asks `count` machines: the last prompt one, and then the others in turn.
-    fn send_step(&mut self, state: &mut SyncState, carrier: Carrier, count: usize) {
-        let machines = list_machines(state, carrier);
+    /// Asks `count` of the `machines`: the last prompt one, and then the others in turn.
+    fn send_step(&mut self, state: &mut SyncState, machines: &[Endpoint], carrier: Carrier, count: usize) {
         let prompt_machine = self.prompt_machine.take().filter(|endpoint| machines.contains(endpoint));
         let others = machines.iter().copied().cycle().skip(self.machine_index);
         for endpoint in prompt_machine.into_iter().chain(others).take(count.min(machines.len())) {
             self.machine_index += usize::from(Some(endpoint) != prompt_machine);
             let id = state.open_claim_request(endpoint, Purpose::Control);
-            self.open_requests.push((id, endpoint, state.clock().run_time()));
-            state.table.send(&mut state.verifier, id, carrier);
+            self.send_request(state, id, carrier);
         }
+    }
+
+    fn send_request(&mut self, state: &mut SyncState, id: RequestId, carrier: Carrier) {
+        self.open_requests.push((id, state.table.entries()[&id].endpoint, state.clock().run_time()));
+        state.table.send(&mut state.verifier, id, carrier);
     }
 
     /// Notes a prompt answer, and cancels the requests that a later answer has replaced or that are a window old.
@@ -133,6 +165,22 @@ impl Controls {
             state.cancel_requests(|_, other, _| other == id);
         }
     }
+}
+
+/// Returns a listed entry whose answer by `carrier` is a control, and takes one round trip.
+pub(super) fn find_entry(state: &SyncState, carrier: Carrier) -> Option<Endpoint> {
+    state.list_entries().find(|entry| {
+        let has_path = match carrier {
+            Carrier::Datagram => {
+                state.table.get_machine(*entry).has_datagram_answer && state.table.has_cookie(*entry)
+            }
+            Carrier::Stream => state.table.has_idle_connection(*entry) && !state.table.is_websocket(*entry),
+        };
+        has_path
+            && state.entries.order.is_listed_entry(*entry)
+            && state.has_room(*entry)
+            && state.verifier.timeouts().accepts_controls(*entry)
+    })
 }
 
 /// Returns the machines of the unrefuted peers that have answered. Those with the most common tip come first, because another

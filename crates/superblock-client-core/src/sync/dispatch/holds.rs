@@ -115,6 +115,17 @@ impl SyncState {
             && !self.table.prefers_stream(entry)
     }
 
+    /// Returns the silent peers whose full attempts are under way.
+    pub(super) fn list_attempted_peers(&self) -> BTreeSet<PeerIndex> {
+        let attempts = self.list_requests().filter(|(id, entry, purpose)| {
+            matches!(purpose, Purpose::Claim(_))
+                && entry.first_attempt_at.is_some()
+                && self.verifier.timeouts().estimate_expiry(*id).is_some()
+                && !self.evidence().nodes()[entry.endpoint.peer].has_answered()
+        });
+        attempts.map(|(_, entry, _)| PeerIndex(entry.endpoint.peer)).collect()
+    }
+
     /// Returns the *down* peers whose claims a relay request should name, because every sync needs them.
     pub(super) fn list_relayed_down_peers(&self) -> BTreeSet<PeerIndex> {
         let is_relayed = |endpoint: &Endpoint| {
@@ -171,6 +182,12 @@ impl Holds {
     ) -> bool {
         let entries = Vec::from_iter(state.list_entries().filter(|entry| state.has_room(*entry)));
         let pending_ids = Vec::from_iter(ids.extract_if(.., |id| state.is_pending_claim(*id)));
+        // The attempts of many syncs may be what keeps a live peer from answering, so their time must not count.
+        for id in &pending_ids {
+            if state.table.entries()[id].first_attempt_at.is_some() {
+                state.table.restart_request(state.verifier.timeouts_mut(), *id);
+            }
+        }
         ids.retain(|id| {
             !self.refreshes.iter().any(|(own, relay_id)| own == id && is_timely(state, scheduler, *relay_id))
         });
@@ -187,12 +204,22 @@ impl Holds {
         if !pending_ids.is_empty() {
             state.record_hold(scheduler);
         }
+        let is_holding = !peers.is_empty();
+        // With a floor, the control requests ask for these claims.
+        let lacks_controls = |entry: &Endpoint| {
+            state.entries.order.is_listed_entry(*entry) && !state.verifier.timeouts().accepts_controls(*entry)
+        };
+        if entries.first().is_some_and(lacks_controls) {
+            peers.extend(state.list_attempted_peers());
+        }
+        let compute_delay =
+            |count| if is_holding { compute_retry_delay(count + 1) } else { LONGEST_RETRY_DELAY };
         if peers.is_empty() || entries.is_empty() {
             return !pending_ids.is_empty();
         }
         if self.request.take_if(|id| state.get_request(*id).is_none()).is_some() || self.retry_time.is_zero()
         {
-            self.retry_time = state.now() + compute_retry_delay(self.request_count + 1);
+            self.retry_time = state.now() + compute_delay(self.request_count);
         }
         let new_entry =
             entries.iter().copied().find(|entry| !self.sources.is_empty() && !self.sources.contains(entry));
@@ -215,7 +242,7 @@ impl Holds {
         self.refreshes.extend(lagging_ids.into_iter().map(|own| (own, id)));
         self.sources.insert(source);
         (self.request, self.request_count) = (Some(id), self.request_count + 1);
-        self.retry_time = state.now() + compute_retry_delay(self.request_count + 1);
+        self.retry_time = state.now() + compute_delay(self.request_count);
         scheduler.wake_at(self.retry_time);
         if !pending_ids.is_empty()
             && relays.len() < 2
