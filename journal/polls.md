@@ -19,8 +19,13 @@ A machine that misses a poll, and an entry that is behind the verified tip, are 
 **Confirmations.** A listed entry that has admitted the call is asked for proofs first. A stable payment and a stored block then need no peer. Its denials count for nothing, and the search does not wait for it.
 Without listed entries, the entry is normally the first drawn peer already.
 
+**Lists.** Entries pull a new list up to 10 s after the peers have it. Meanwhile every phone saw the version in the relayed claims, and downloaded the list from a peer. A load test thus raised the peers from 1,300 to 24,000 packets a second.
+After a verified sync, a listed entry is now the only source, until 60 s after the first failure of one. Entries that withhold a list thus delay it by one call or a minute. Without state, going to the peers in one call of 16 would bound neither the load nor that delay.
+Test: `listed_entry_that_lacks_a_new_list_sends_no_wallet_to_the_peers_for_a_minute`.
+
 **Sends stay with 8 random peers**, because any one machine can drop a transaction. Their draw ignores tips, so no event concentrates them, and each peer can defer them with a ticket.
 
 **Cost.** Entries get the polls, and learn the ids of confirmations. A recent or absent payment takes one more connection and two or three more round trips. A polled entry's tip is advisory, whereas a polled peer is drawn.
+An only entry that repeats the verified tip hides a new block until the next sync, a minute at most.
 
 **Not measured:** these rules on nodes with limited links. A reorg still sends each wallet with an orphaned payment to all its drawn peers.

@@ -50,7 +50,9 @@ pub(crate) fn run_watched<R: Send + 'static>(
         call.expect("only one thread runs the call")()
     };
     let run_on_thread = run_call.clone();
-    let Ok(thread) = thread::Builder::new().spawn(move || sender.send(run_on_thread()).unwrap_or_else(undo))
+    let Ok(thread) = thread::Builder::new()
+        .name("superblock".to_owned())
+        .spawn(move || sender.send(run_on_thread()).unwrap_or_else(undo))
     else {
         return Some(run_call());
     };

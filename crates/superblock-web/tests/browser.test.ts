@@ -22,7 +22,7 @@ async function startHoldingEntry(context: TestContext, holdsOnlyNewSockets = fal
     const isExempt = holdsOnlyNewSockets && !state.isHolding;
     return forwardSocket(socket, entryNode, async (bytes) => {
       state.heldCount += Number(state.isHolding);
-      await waitUntil("the test releases the reply", () => isExempt || !state.isHolding);
+      await waitUntil("the test releases the reply", () => isExempt || !state.isHolding, 240_000);
       return bytes;
     });
   });

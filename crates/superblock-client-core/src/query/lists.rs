@@ -24,6 +24,9 @@ const SOURCES_PER_VERSION: usize = 2;
 /// Bounds the bytes that false versions can cost.
 const MAXIMUM_SOURCES: usize = 4;
 
+/// The listed entries get a new list within seconds of the peers. They are its only source for so long after one has lacked it.
+const ENTRY_LAG_SECONDS: u64 = 60;
+
 /// A peer that may have a newer list, with the version that it named.
 pub type ListSource = (Endpoint, u64);
 
@@ -61,6 +64,8 @@ pub struct ListUpdate<'a> {
     state: &'a mut State,
     /// By candidate.
     keys: Vec<PublicKey>,
+    /// Those of the listed entries.
+    entry_keys: Vec<PublicKey>,
     unix_time: u64,
     requirement: ListRequirement,
     /// Whether the wallet has no version, so that a list can be older than the shipped peers.
@@ -97,6 +102,7 @@ impl<'a> ListUpdate<'a> {
     ) -> Option<Self> {
         let requirement = rules.get_requirement(state)?;
         let mut update = Self {
+            entry_keys: rules.select_list(state).roles.entries.iter().map(|entry| entry.node.key).collect(),
             rules,
             state,
             keys,
@@ -155,6 +161,10 @@ impl<'a> ListUpdate<'a> {
         Some(update)
     }
 
+    fn is_listed_entry(&self, endpoint: Endpoint) -> bool {
+        self.entry_keys.contains(&self.keys[endpoint.peer])
+    }
+
     fn has_failed(&self, endpoint: Endpoint) -> bool {
         self.state.peer_memory.has_list_failure(&self.keys[endpoint.peer], self.unix_time)
     }
@@ -195,16 +205,29 @@ impl<'a> ListUpdate<'a> {
             let expected = self.find_median_version().filter(|_| is_named_by_majority && !is_drawn);
             sources.splice(..0, own.or(expected.map(|version| (entry, version))));
         }
+        // No peer has admitted the call, and every phone needs the list at once.
+        let mut entry_failure_times =
+            self.entry_keys.iter().filter_map(|key| memory.get_list_failure_time(key));
+        if let Some(&source) = sources.first().filter(|(endpoint, _)| self.is_listed_entry(*endpoint))
+            && entry_failure_times.all(|time| time.abs_diff(self.unix_time) < ENTRY_LAG_SECONDS)
+        {
+            self.remembers_failures = true;
+            return self.add_sources([source]);
+        }
         let mut counts = LiteMap::new_vec();
         sources.retain(|(endpoint, version)| {
-            !self.has_failed(*endpoint)
+            (self.is_listed_entry(*endpoint) || !self.has_failed(*endpoint))
                 && *counts.entry(*version).and_modify(|count| *count += 1).or_insert(1) <= SOURCES_PER_VERSION
         });
         sources.truncate(MAXIMUM_SOURCES);
-        sources.extend(retried_source.filter(|_| sources.is_empty()));
+        sources.extend(
+            retried_source.filter(|_| sources.iter().all(|(endpoint, _)| self.is_listed_entry(*endpoint))),
+        );
         let is_slow_download = is_named_by_majority
             && (self.answers.len() <= SOURCES_PER_VERSION
-                || self.keys.iter().any(|key| memory.has_list_failure(key, self.unix_time)));
+                || self.keys.iter().any(|key| {
+                    !self.entry_keys.contains(key) && memory.has_list_failure(key, self.unix_time)
+                }));
         self.step = if is_slow_download { Step::Reachability } else { Step::List };
         (self.remembers_failures, self.timeout) = (true, SHORT_QUERY_TIMEOUT);
         self.add_sources(sources);
@@ -248,7 +271,11 @@ impl<'a> ListUpdate<'a> {
             let failed =
                 self.sources.iter().filter(|(_, version)| *version >= self.requirement.minimum_version);
             for (endpoint, _) in failed {
-                self.state.peer_memory.record_list_failure(self.keys[endpoint.peer], self.unix_time);
+                let (key, memory) = (self.keys[endpoint.peer], &mut self.state.peer_memory);
+                // An entry's lag counts from its first failure.
+                if !self.entry_keys.contains(&key) || memory.get_list_failure_time(&key).is_none() {
+                    memory.record_list_failure(key, self.unix_time);
+                }
             }
         }
         let Some(list) = self.newest_list else { return false };
@@ -257,6 +284,11 @@ impl<'a> ListUpdate<'a> {
             || (self.accepts_any_version && 2 * newer_count > self.answers.len());
         if !is_superseded {
             self.state.peer_list = Some(list);
+            for key in self.entry_keys {
+                if self.state.peer_memory.get_list_failure_time(&key).is_some() {
+                    self.state.peer_memory.get_record(key).list_failure_time = None;
+                }
+            }
         }
         !is_superseded
     }

@@ -178,9 +178,9 @@ impl<P: Platform> Wallet<P> {
             &outcome,
             unix_time,
         );
-        state
-            .peer_memory
-            .prune_records(|key| list.peers.iter().chain(&self.network.peers).any(|peer| peer.key == *key));
+        let entries = list.roles.entries.iter().map(|entry| &entry.node);
+        let listed = list.peers.iter().chain(&self.network.peers).chain(entries);
+        state.peer_memory.prune_records(|key| listed.clone().any(|node| node.key == *key));
         outcome
     }
 

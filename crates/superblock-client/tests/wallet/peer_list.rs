@@ -577,3 +577,28 @@ async fn delisted_peer_that_has_heard_no_seed_does_not_block_the_call() {
     listed.expect_peers(8..16).await;
     assert!(report.result.is_ok(), "T38: a delisted peer without a heavier tip blocked the call");
 }
+
+#[tokio::test(start_paused = true)]
+async fn listed_entry_that_lacks_a_new_list_sends_no_wallet_to_the_peers_for_a_minute() {
+    for is_withheld in [false, true] {
+        let mut listed = ListedNetwork::new(8);
+        listed.network.network_file.roles.entries = vec![listed.addresses[31].clone().into()];
+        let (client, bytes) = (listed.network.open_client(), listed.sign_list(PUBLISHER_KEY_BYTE, 5, 0..8));
+        listed.serve_list(0..8, 5, &bytes);
+        let count_peer_connections = || {
+            listed.network.count_connections()
+                - listed.network.peers[31].connection_count.load(Ordering::Relaxed)
+        };
+        for _ in 0..4 {
+            expect_verified(&client).await;
+            assert_eq!(count_peer_connections(), 0);
+            tokio::time::sleep(Duration::from_secs(16)).await;
+        }
+        if !is_withheld {
+            listed.serve_list(31..32, 5, &bytes);
+        }
+        expect_verified(&client).await;
+        assert_eq!(client.sync(TIMEOUT).await.unwrap().list_version, 5);
+        assert_eq!(count_peer_connections(), u64::from(is_withheld));
+    }
+}
