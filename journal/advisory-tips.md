@@ -79,4 +79,4 @@ The figures cover whole runs, so those with monitors include the time before the
 | `monitors-stallers`: median ms | 342 to 350 | **717 to 724** |
 | its refusals, of 2,604 | 207 to 217 | 218 to 229 |
 
-The p99 of `reorg-burst` grew by exactly one round trip of its slowest phones, which have no monitors. The cause was not traced. One run of the new build took 98 s instead of 61 s, also for an unknown reason.
+The p99 of `reorg-burst` grew by exactly one round trip of its slowest phones, which have no monitors. [L50](bugs/l50-reorg-after-hello.md) has the cause. One run of the new build took 98 s instead of 61 s, also for an unknown reason.

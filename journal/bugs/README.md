@@ -273,3 +273,5 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [p108-unready-peer-in-unattested-sync](p108-unready-peer-in-unattested-sync.md) | P108: an unattested sync verified although a drawn peer was catching up |
 | [repeated-and-stale-sends-in-results](repeated-and-stale-sends-in-results.md) | Repeated and stale sends in results, and two faults of the state file |
 | [flaky-unattested-partition](flaky-unattested-partition.md) | A partition's test required a check that its syncs do not need |
+| [l15-missing-monitor](l15-missing-monitor.md) | L15: a missing monitor doubled a sync's bytes, and moved downloads to the peers |
+| [l50-reorg-after-hello](l50-reorg-after-hello.md) | L50: a reorg after the entry's hello reply cost two round trips |

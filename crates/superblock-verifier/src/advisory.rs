@@ -295,6 +295,23 @@ impl Evidence {
         })
     }
 
+    /// Returns the machines whose claims `expected` will need although its proof is missing: by its work, each one's stated tip is at most
+    /// three blocks behind, so the claims of `expected` would name it if it were an ancestor.
+    pub fn list_sibling_machines(&self, expected: TipIndex) -> impl Iterator<Item = Endpoint> {
+        let tip = self.get_tip(expected);
+        let margin = (self.consensus.compute_block_work(tip.header()) / 2).saturating_mul(7);
+        let is_sibling = move |stated: StatedTip| {
+            let mut ancestors = self.list_claims(expected).flat_map(|claim| claim.ancestors);
+            tip.block.work.checked_sub(stated.work).is_some_and(|lead| lead < margin)
+                && !ancestors.any(|(_, hash)| hash == stated.hash)
+        };
+        self.list_open_machines()
+            .filter(move |(_, machine)| {
+                machine.stated_tip.is_some_and(is_sibling) && self.lacks_claim(expected, machine)
+            })
+            .map(|(endpoint, _)| endpoint)
+    }
+
     /// Returns what `winner`, whose proof is complete, lacks against each undrawn machine.
     pub fn list_advisory_gaps(&self, winner: TipIndex) -> Vec<(Endpoint, AdvisoryGap)> {
         let find_gap = |machine: &AdvisoryMachine| {

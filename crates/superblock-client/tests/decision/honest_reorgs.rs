@@ -95,3 +95,20 @@ fn the_orphaned_tip_of_a_dead_peer_blocks_no_sync_once_the_others_have_more_work
         assert_ends_within(&record, time_limit);
     }
 }
+
+#[test]
+fn a_reorg_after_the_entrys_hello_reply_costs_one_round_trip() {
+    let (old, round_trip) = (build_fork(7, 6), to_duration(600));
+    let build_peer =
+        |time| SimulatedPeer { round_trip, ..SimulatedPeer::from_tip_change(&old, time, &HONEST) };
+    for seed in 0..10 {
+        let measure_sync = |change_time| {
+            let record =
+                SyncSetup { seed, ..SyncSetup::new(&HONEST, vec![build_peer(change_time); 20]) }.run_sync();
+            assert_adopts_honest_tip(&record);
+            record.elapsed
+        };
+        let delay = measure_sync(to_duration(850)) - measure_sync(to_duration(0));
+        assert!(delay < round_trip * 3 / 2, "seed {seed}: {delay:?}");
+    }
+}

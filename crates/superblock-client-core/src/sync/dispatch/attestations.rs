@@ -4,7 +4,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use superblock_verifier::{Endpoint, PeerIndex, RequestId};
-use superblock_wire::{Request, Response, datagram::Nonce, decode};
+use superblock_wire::{
+    MAXIMUM_MONITOR_COUNT, RelayedAttestations, Request, Response, datagram::Nonce, decode,
+};
 
 use super::state::SyncState;
 use crate::{
@@ -21,10 +23,13 @@ const LIST_SOURCE_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct AttestationFetch {
+    monitor_count: usize,
     requests: Vec<(RequestId, Nonce)>,
     asked_machines: BTreeSet<Endpoint>,
     hedge_count: usize,
     has_reply: bool,
+    /// Whether any reply has had an attestation of the monitor with this index, valid or not.
+    is_included: [bool; MAXIMUM_MONITOR_COUNT],
     /// The hello replies and tickets before the last hedge.
     status_count: usize,
     /// The link times of the first request and of the earliest next hedge.
@@ -79,6 +84,10 @@ impl SyncState {
 }
 
 impl AttestationFetch {
+    pub(super) fn new(monitor_count: usize) -> Self {
+        Self { monitor_count: monitor_count.min(MAXIMUM_MONITOR_COUNT), ..Self::default() }
+    }
+
     /// Passes the answers to the verifier. Returns whether there was one.
     pub(super) fn add_replies(&mut self, state: &mut SyncState) -> bool {
         let mut has_reply = false;
@@ -92,7 +101,7 @@ impl AttestationFetch {
             .extract_if(.., |(id, _)| !state.table.entries().contains_key(id))
             .collect::<Vec<_>>()
         {
-            let relayed = match state.table.take_plain_reply(id) {
+            let relayed: Option<RelayedAttestations> = match state.table.take_plain_reply(id) {
                 Some((Carrier::Datagram, body)) => decode(&body).ok(),
                 Some((Carrier::Stream, message)) => match decode(&message) {
                     Ok(Response::Attestations(relayed)) => Some(relayed),
@@ -100,7 +109,13 @@ impl AttestationFetch {
                 },
                 None => None,
             };
-            has_reply |= relayed.inspect(|relayed| state.verifier.add_attestations(nonce, relayed)).is_some();
+            let Some(relayed) = relayed else { continue };
+            state.verifier.add_attestations(nonce, &relayed);
+            for (index, _) in relayed.list_attestations().filter(|(index, _)| *index < MAXIMUM_MONITOR_COUNT)
+            {
+                self.is_included[index] = true;
+            }
+            has_reply = true;
         }
         self.has_reply |= has_reply;
         has_reply
@@ -118,17 +133,34 @@ impl AttestationFetch {
         let duration =
             (evidence.policy().claim_timeout / 2).max(4 * timeouts.round_trip().unwrap_or_default());
         let limit = self.started_at.get_or_insert(state.now()).saturating_add(duration);
-        let late_times = self
-            .requests
-            .iter()
-            .map(|(id, _)| scheduler.find_late_time(&state.table, timeouts, *id, get_service_time(state)));
+        let late_times =
+            self.requests.iter().map(|(id, _)| match self.find_monitor_request_time(state, *id) {
+                Some(time) => time + state.verifier.get_advisory_timeout(),
+                None => scheduler.find_late_time(&state.table, timeouts, *id, get_service_time(state)),
+            });
         let late_time = late_times.max().unwrap_or_default();
-        let end_time = match self.has_reply && self.hedge_count >= FIRST_HEDGE_SIZES.len() {
-            true if evidence.is_attested() || self.requests.is_empty() => late_time,
-            true => late_time.max(limit),
-            false => Duration::MAX,
-        };
+        let has_silent_monitor =
+            self.requests.iter().any(|(id, _)| self.find_monitor_request_time(state, *id).is_some());
+        let end_time =
+            match has_silent_monitor || (self.has_reply && self.hedge_count >= FIRST_HEDGE_SIZES.len()) {
+                true if evidence.is_attested() || self.requests.is_empty() => late_time,
+                true => late_time.max(limit),
+                false => Duration::MAX,
+            };
         !evidence.lacks_attestations() || scheduler.is_due(timeouts, end_time.min(limit.max(latest_time)))
+    }
+
+    fn is_monitor(&self, state: &SyncState, endpoint: Endpoint) -> bool {
+        endpoint
+            .peer
+            .checked_sub(state.evidence().peers().len())
+            .is_some_and(|index| index < self.monitor_count)
+    }
+
+    /// Returns the time at which `id` was first sent, if it is to a monitor that has not answered.
+    fn find_monitor_request_time(&self, state: &SyncState, id: RequestId) -> Option<Duration> {
+        let entry = state.table.entries().get(&id).filter(|entry| self.is_monitor(state, entry.endpoint))?;
+        entry.first_sent_at.filter(|_| state.table.get_machine(entry.endpoint).answered_at.is_none())
     }
 
     /// Stops using the entries that have ignored their requests, unless the sync needs their admission.
@@ -154,6 +186,13 @@ impl AttestationFetch {
                 .is_some_and(|entry| entry.has_failed() || (entry.pending_since < expiry_time && !is_waiting))
             {
                 state.table.cancel(&mut state.verifier, id);
+            } else if let Some(time) = self.find_monitor_request_time(state, id)
+                && entry.is_some_and(|entry| entry.flight_count == 1)
+                && scheduler
+                    .is_due(state.verifier.timeouts(), time + state.verifier.get_advisory_timeout() / 2)
+            {
+                // Its deadline has no room for a retransmission timeout.
+                state.table.send(&mut state.verifier, id, Carrier::Datagram);
             }
         }
         self.add_replies(state);
@@ -165,6 +204,11 @@ impl AttestationFetch {
         let need =
             Need { requests: &ids, candidates: &candidates, priority, service_time: get_service_time(state) };
         scheduler.serve_need(state, need, |state, endpoint| self.open_request(state, endpoint));
+        for (id, _) in &self.requests[ids.len()..] {
+            if let Some(time) = self.find_monitor_request_time(state, *id) {
+                scheduler.wake_at(time + state.verifier.get_advisory_timeout() / 2);
+            }
+        }
         if self.requests.len() > ids.len() {
             (self.hedge_count, self.status_count) = (self.hedge_count + 1, state.table.status_count());
             if let Some(exponent) =
@@ -175,6 +219,19 @@ impl AttestationFetch {
             }
         }
         has_entry
+    }
+
+    /// Returns the monitors that the entry has omitted, while only a mark delays the draw. Their own
+    /// silence shows that no relay is to blame, which otherwise takes all the first hedges of every sync.
+    fn list_omitted_monitors(&self, state: &SyncState) -> Vec<Endpoint> {
+        let evidence = state.evidence();
+        let is_due = evidence.is_attested()
+            && evidence.list_drawn_peers().next().is_none()
+            && self.hedge_count == 1
+            && state.has_datagram_answer()
+            && !state.is_loaded();
+        let indexes = (0..self.monitor_count).filter(|index| is_due && !self.is_included[*index]);
+        indexes.map(|index| Endpoint { peer: evidence.peers().len() + index, replica: 0 }).collect()
     }
 
     /// Returns an entry that has not been asked, or else the next unmarked machines.
@@ -205,6 +262,14 @@ impl AttestationFetch {
         let machines = state.entries.list_candidates(count, |endpoint| {
             is_eligible(endpoint) && !self.asked_machines.contains(&endpoint)
         });
+        let mut monitors = self.list_omitted_monitors(state);
+        if !monitors.is_empty() {
+            // The client may have no route to them. Listed entries exist to spare the peers.
+            let is_listed = |endpoint: Endpoint| state.entries.order.is_listed_entry(endpoint);
+            let relays = machines.into_iter().filter(|own| is_listed(*own) || !entry.is_some_and(is_listed));
+            monitors.extend(relays.take(count - 1));
+            return monitors;
+        }
         match machines.is_empty() {
             _ if state.reaches_only_websockets() => {
                 state.list_entries().filter(|own| is_idle(*own)).collect()
@@ -216,6 +281,9 @@ impl AttestationFetch {
 
     fn open_request(&mut self, state: &mut SyncState, endpoint: Endpoint) -> RequestId {
         state.entries.order.record_choice(endpoint);
+        if self.is_monitor(state, endpoint) {
+            state.entries.reject_entry(endpoint);
+        }
         self.asked_machines.insert(endpoint);
         let request = state.verifier.create_attestation_request();
         let (nonce, part) = (request.nonce, Some((Default::default(), Part::Attest(request.clone()))));

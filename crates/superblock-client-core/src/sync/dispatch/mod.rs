@@ -91,7 +91,7 @@ impl Dispatcher {
         Self {
             scheduler: Scheduler::new(profile, state.generator.random()),
             monitors: (!list.monitors.is_empty())
-                .then(|| (AttestationFetch::default(), Complaints::new(list))),
+                .then(|| (AttestationFetch::new(list.monitors.len()), Complaints::new(list))),
             relays: Relays::default(),
             advisory: AdvisoryRequests::default(),
             backoff: Backoff::default(),

@@ -20,7 +20,9 @@ use crate::{
 pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
     let evidence = state.verifier.evidence();
     let stored_tip = evidence.stored().map(|stored| shorten_hash(&stored.proof.tip().hash));
-    let hint = state.list_entries().find_map(|endpoint| {
+    // A hedge for attestations can have made a peer a further entry.
+    let listed_entries = state.list_entries().filter(|entry| state.entries.order.is_listed_entry(*entry));
+    let hint = listed_entries.chain(state.list_entries()).find_map(|endpoint| {
         let machine = state.table.get_machine(endpoint);
         let greeting = machine.greeting.filter(|own| machine.has_datagram_answer && !own.is_catching_up)?;
         let attested = evidence.find_attested_tip().filter(|_| machine.queued_at.is_none());

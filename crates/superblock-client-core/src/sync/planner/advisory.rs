@@ -68,8 +68,12 @@ impl Planner<'_> {
             self.plan.advisory.gaps.push((endpoint, gap));
         }
         // The proof shows which stated tips are not among its last k blocks.
-        if let Some(winner) = self.expected_winner.filter(|tip| evidence.get_tip(*tip).proof().is_some()) {
-            let mut gaps = evidence.list_advisory_gaps(winner);
+        if let Some(winner) = self.expected_winner {
+            let mut gaps = match evidence.get_tip(winner).proof() {
+                Some(_) => evidence.list_advisory_gaps(winner),
+                None if leader.is_none() => return,
+                None => evidence.list_sibling_machines(winner).map(|own| (own, AdvisoryGap::Claim)).collect(),
+            };
             gaps.retain(|gap| gap.1 == AdvisoryGap::Claim && !self.plan.advisory.gaps.contains(gap));
             self.plan.advisory.gaps.extend(gaps);
         }

@@ -346,6 +346,61 @@ fn two_dead_or_hung_peers_and_a_dead_monitor_cause_no_refusal_and_cost_less_than
     }
 }
 
+/// Only the dead monitor could complete the majority for that mark.
+#[test]
+fn a_dead_monitor_and_a_disputed_mark_leave_the_download_at_the_entries_and_add_few_bytes() {
+    let stored = Some(build_stored_chain(&build_fork(4320, 0)));
+    for (entry_count, seed) in [0, 1, 4].into_iter().flat_map(|count| (0..10).map(move |seed| (count, seed)))
+    {
+        let entries = list_peers(&HONEST, entry_count);
+        let mut setup = SyncSetup { entries, stored: stored.clone(), seed, ..set_up_network(&[]) };
+        setup.monitors[1].down_keys = vec![0];
+        let usual_count = setup.run_sync().count_bytes();
+        setup.monitors[0].node = SimulatedPeer::new_silent();
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert_ends_within(&record, 900);
+        let (byte_count, name) = (record.count_bytes(), format!("{entry_count} entries, seed {seed}"));
+        let mut requests = record.peers.iter().flat_map(|peer| &peer.datagrams);
+        assert!(entry_count == 0 || requests.next().is_none(), "{name}: a peer is asked");
+        assert!(byte_count < usual_count + 1000, "{name}: {byte_count} bytes instead of {usual_count}");
+    }
+}
+
+#[test]
+fn a_dead_monitor_and_a_disputed_mark_leave_the_download_at_a_busy_entry() {
+    for seed in 0..10 {
+        let entries = vec![SimulatedPeer::from_prover(&HONEST).add_overload_marks()];
+        let mut setup = SyncSetup { entries, seed, ..set_up_network(&[]) };
+        (setup.monitors[0].node, setup.monitors[1].down_keys) = (SimulatedPeer::new_silent(), vec![0]);
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        for (_, request) in record.peers.iter().flat_map(|peer| &peer.datagrams) {
+            assert!(
+                matches!(request, DatagramRequest::Hello { .. } | DatagramRequest::Attest { .. }),
+                "seed {seed}: {request:?}"
+            );
+        }
+        assert!(record.monitors[0].datagrams.is_empty());
+    }
+}
+
+#[test]
+fn hostile_listed_entries_cannot_hide_the_monitor_that_completes_a_mark() {
+    let entry = SimulatedPeer {
+        attestation_fault: AttestationFault::ChooseMajority,
+        ..SimulatedPeer::from_prover(&HONEST)
+    };
+    let networks = (0..3).map(|index| {
+        let stallers = [build_staller(0), build_staller(1)];
+        let mut network = SyncSetup { entries: vec![entry.clone(); 4], ..set_up_network(&stallers) };
+        network.monitors[index] =
+            SimulatedMonitor { is_compromised: true, ..SimulatedMonitor::from_prover(&HONEST) };
+        (format!("monitor {index}"), network)
+    });
+    assert_hostile_target(networks, 20);
+}
+
 #[test]
 fn syncs_verify_while_all_monitors_are_dead_or_unready() {
     for node in [SimulatedPeer::new_silent(), SimulatedPeer::from_syncing_prover(&LIGHTER)] {
