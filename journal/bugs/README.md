@@ -275,3 +275,4 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [flaky-unattested-partition](flaky-unattested-partition.md) | A partition's test required a check that its syncs do not need |
 | [l15-missing-monitor](l15-missing-monitor.md) | L15: a missing monitor doubled a sync's bytes, and moved downloads to the peers |
 | [l50-reorg-after-hello](l50-reorg-after-hello.md) | L50: a reorg after the entry's hello reply cost two round trips |
+| [l51-list-reaches-entries-late](l51-list-reaches-entries-late.md) | L51: entries and monitors got a new list seconds after the peers |

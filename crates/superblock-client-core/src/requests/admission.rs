@@ -89,7 +89,7 @@ pub(crate) struct Machine {
     /// Whether its last hello reply or claim said so, or it has given a ticket.
     pub(crate) is_busy: bool,
     pub(crate) has_datagram_answer: bool,
-    /// Whether it has sent a hello reply, which release 0.4.0 never does.
+    /// Whether it has sent a hello reply or a ticket, which release 0.4.0 never does.
     pub(super) accepts_bundles: bool,
     /// The link time of its last valid reply.
     pub(crate) answered_at: Option<Duration>,
@@ -98,6 +98,11 @@ pub(crate) struct Machine {
 impl Machine {
     pub(crate) fn get_cookie(&self) -> Option<Cookie> {
         self.cookie.map(|own| own.cookie)
+    }
+
+    /// Returns whether it has made this call or an earlier one wait since its last hello reply.
+    pub(crate) fn has_given_ticket(&self) -> bool {
+        self.greeting.is_some_and(|own| own.tip.is_none() && !own.is_catching_up)
     }
 
     /// Returns the driver's time at which its ticket is due, if that is after `now`.
@@ -157,6 +162,7 @@ impl RequestTable {
                 queued_at: own.is_unused_ticket.then_some(Duration::ZERO),
                 greeting: Some(Greeting::default()),
                 is_busy: true,
+                accepts_bundles: true,
                 ..Machine::default()
             };
             self.machines.insert(Endpoint { peer, replica }, machine);
@@ -233,7 +239,7 @@ impl RequestTable {
             Some(TimedCookie { cookie: ticket.cookie, due_time, expiry_time, is_unused_ticket: true });
         machine.queued_at.get_or_insert(now);
         machine.greeting.get_or_insert_default().tip = None;
-        (machine.is_busy, machine.is_inherited) = (true, false);
+        (machine.is_busy, machine.is_inherited, machine.accepts_bundles) = (true, false, true);
         self.status_count += 1;
         self.share_cookie(endpoint);
     }

@@ -31,11 +31,23 @@ type ExchangeResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Runs until the future is dropped.
 pub(crate) async fn exchange_lists(node: NodeHandle, source_ip: Option<IpAddr>) {
-    let (mut lists, mut exchanges) = (node.peer_list().subscribe_active_list(), FuturesUnordered::new());
+    let mut lists = node.peer_list().subscribe_active_list();
     let (mut round_index, mut round_time) = (0, Instant::now());
+    let run_exchange = async |address: PeerAddress, is_full_round| {
+        let result =
+            timeout(EXCHANGE_TIMEOUT, exchange_list(&node, &address, source_ip, is_full_round)).await;
+        if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            tracing::debug!(%address, %error, "cannot exchange the peer list");
+        }
+    };
+    let mut exchanges = FuturesUnordered::new();
     loop {
         tokio::select! {
             Some(()) = exchanges.next() => continue,
+            address = node.peer_list().newer_sources.select_source(|| node.peer_list().get_version()) => {
+                exchanges.push(run_exchange(address, false));
+                continue;
+            }
             Ok(()) = lists.changed() => round_index = 0,
             () = sleep_until(round_time), if node.peer_list().get_configured_publisher().is_some() => {}
         }
@@ -48,14 +60,7 @@ pub(crate) async fn exchange_lists(node: NodeHandle, source_ip: Option<IpAddr>) 
         let interval_seconds = round_index.div_ceil(FULL_ROUND_PERIOD).min(MAXIMUM_ROUND_INTERVAL_SECONDS);
         round_time = compute_aligned_deadline(Duration::from_secs(interval_seconds));
         for address in choose_addresses(&node, fanout) {
-            let node = &node;
-            exchanges.push(async move {
-                let result =
-                    timeout(EXCHANGE_TIMEOUT, exchange_list(node, &address, source_ip, is_full_round)).await;
-                if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                    tracing::debug!(%address, %error, "cannot exchange the peer list");
-                }
-            });
+            exchanges.push(run_exchange(address, is_full_round));
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The newest list of peers that the network's publisher has signed.
 
 mod exchange;
+mod newer_sources;
 
 use std::{collections::BTreeSet, io, path::PathBuf, sync::Arc};
 
@@ -16,6 +17,7 @@ use superblock_wire::{
 };
 use tokio::sync::watch;
 
+use self::newer_sources::NewerSources;
 use crate::replace_data_file;
 
 /// The copies of the saved list in a data directory. A backup of `node.*` has the second, so that a restored
@@ -126,6 +128,7 @@ pub struct PeerListStore {
     active: watch::Sender<Arc<ActiveList>>,
     /// Makes the verification, the write and the publication one step.
     write_lock: Mutex<()>,
+    newer_sources: NewerSources,
 }
 
 impl PeerListStore {
@@ -186,6 +189,13 @@ impl PeerListStore {
 
     fn get_configured_publisher(&self) -> Option<SigningKey> {
         self.config.load().as_ref().map(|config| config.publisher)
+    }
+
+    /// Records that the machine at `address` has signed the list `version`. If that is newer, the node soon asks it for the list.
+    pub(crate) fn record_signed_version(&self, address: &PeerAddress, version: u64) {
+        if version > self.get_version() && self.get_configured_publisher().is_some() {
+            self.newer_sources.add_source(address, version);
+        }
     }
 
     /// Returns the version of the list, or 0 without one.

@@ -325,3 +325,14 @@ async fn restarted_monitor_is_healthy_only_once_it_attests() {
     let body: Value = serde_json::from_str(&fetch_text(&monitor, "/v1/peers").await.1).unwrap();
     assert_eq!(body["ready"], true);
 }
+
+#[tokio::test]
+async fn monitor_fetches_a_newer_list_from_the_peer_that_has_claimed_it() {
+    let network = Network::start(1).await;
+    let genesis_hash = network.chain.consensus().genesis().hash;
+    let list = network.create_list(5, &network.monitors).sign(genesis_hash, &network.publisher).unwrap();
+    network.peers[0].node.handle().peer_list().adopt_list(list.to_toml()).unwrap();
+    let store = network.monitors[0].node.handle().peer_list();
+    wait_until("the monitor has the list", || store.get_version() == 5).await;
+    assert_eq!(store.get_whole_bytes(), Some(list.to_toml()));
+}

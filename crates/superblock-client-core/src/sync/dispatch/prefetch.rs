@@ -32,8 +32,8 @@ pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
     let part = Some((tip, build_update_part(evidence, evidence.get_stored_height().unwrap_or(0), u16::MAX)));
     let request = PlainRequest::Data { message: None, part };
     let id = state.table.insert_plain(state.verifier.timeouts_mut(), endpoint, request, true);
-    // After a long queue the relay is slow, so a new block would often waste an update that preceded the claims.
-    state.table.joint_request = (state.clock().elapsed() >= BUSY_DELAY).then_some(id);
+    // A node with a queue relays slowly, so a new block would often waste an update that preceded the claims.
+    state.table.joint_request = state.table.get_machine(endpoint).has_given_ticket().then_some(id);
     state.prefetch = Some(Prefetch { id, endpoint, tip });
     scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
 }

@@ -235,6 +235,14 @@ impl Peer {
         let signed = machine
             .request_statement(authenticator, self.get_subject(), nonce, load_report, verify_statement)
             .await;
+        let is_source =
+            |address: &&PeerAddress| address.to_socket_address().is_none_or(|own| own == machine.address);
+        for address in self.addresses.iter().filter(is_source) {
+            server
+                .node
+                .peer_list()
+                .record_signed_version(address, signed.get_unverified_claim().1.list_version);
+        }
         if !is_relayed {
             self.outcomes.lock().last_statement = Some((signed.clone(), server.node.load_snapshot().tip()));
         }
