@@ -432,6 +432,25 @@ fn staller_becomes_faulty_across_a_restart_and_a_list_and_a_repeat_doubles_that(
 }
 
 #[test]
+fn one_failed_audit_keeps_wallets_from_asking_a_peer_only_while_it_answers_and_passes_none() {
+    let key = vec![shorten_key(&get_key(0))];
+    let later_strategies: [Strategy; _] = [&|_| None, &|_| claim_tip(&FORKS[1])];
+    for later_strategy in later_strategies {
+        let mut simulation = Simulation::start(0);
+        assert_eq!(simulation.run(5, 1, &stall).pop().unwrap()[0], Status::Down);
+        assert_eq!(
+            simulation.judge.select_marks(simulation.now),
+            Marks { faulty: key.clone(), down: Vec::new() }
+        );
+        simulation.run(8, 1, later_strategy);
+        assert_eq!(
+            simulation.judge.select_marks(simulation.now),
+            Marks { faulty: Vec::new(), down: key.clone() }
+        );
+    }
+}
+
+#[test]
 fn one_turn_of_stalling_is_marked_beyond_the_turns_of_all_other_stallers() {
     let mut simulation = Simulation::start(0);
     simulation.run(20, 1, &|request| match request.elapsed.as_secs() < 2 || request.path == Path::Audit {
