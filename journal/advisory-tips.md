@@ -38,10 +38,40 @@ A model that had not written the design read it for holes.
 | Two addresses of a *down* peer | Two IPv6 addresses hid its IPv4 one | Eight |
 | 400 ms for a claim over TCP too | A heavier side 280 ms away was dropped after its connect | A completed connect adds one timeout |
 
+## Packet loss
+
+Lighter tips in 300 simulated syncs at 10% loss each way, counting those that have the heavier side's claim. That side has one machine. Each row adds to the one above.
+
+| change | entry, UDP | entry, TCP | *down* peer, UDP | *down* peer, TCP |
+|---|---|---|---|---|
+| before | 5 | 4 | 32 | 11 |
+| 400 ms more and 12 flights for each round; over TCP 3 s, or 1.5 s if marked | 0 | 0 | 4 | 7 |
+| No time for a marked machine's first round, but repeats every 40 ms from its start; 2.1 s over TCP | 0 | 0 | 3 | |
+| Marked machines share 16 flights; 400 ms more for a partial answer after a first round | 0 | 0 | 2 | |
+| No full attempt at a machine that answers datagrams | 0 | 0 | 0 | 11 |
+
+The second row broke seven tests of the time that stallers may cost, for example 15.5 s through a proxy against 14 s. Three guesses about the last failures were wrong: the limit on flights, a slow repair, and too short a deadline.
+A trace showed the cause. The third flight added a connection, the next round took that connection, and one lost segment outlasted a deadline that was made for datagrams.
+
+A *down* peer that has not answered still gets two datagrams, or one through the relay under load, because all syncs ask it when it returns. So 3.6% miss its claim at that loss.
+
+## The entry's own claim
+
+After a queue, the tip in an entry's hello is outdated, and a retry with a kept ticket has none. On a cluster that cost 0.54 direct claim requests a sync.
+The relay request now names such an entry, and any other peer that has given a ticket. That adds no packet. A first version named them under any load, although those hellos are fresh, and one of 650 simulated syncs during an outage then missed its deadline.
+
 ## What cannot be told apart
 
 An overloaded honest machine and a staller can give the same ticket. If tickets were always awaited, a marked staller would have its veto back. If never, load would hide the heavier side.
 So they are awaited while an unmarked machine reports a load. Then a hostile marked peer can cause `overloaded`. Otherwise a ticket gets 5 s, and an honest side with a longer queue is not heard.
+Until that ticket is due, the two send the same bytes apart from the signed header, which costs one block. So `a_long_queue_at_only_the_heavier_side_gives_no_lighter_tip` and the "tickets" peer of
+`hostile_down_peers_have_no_veto_and_cost_little_time` cannot both pass. Serving a first screen outside the queue would separate them, but a node with a long queue has no time for every wallet's screen.
+
+The monitors can separate them if they reach the peer, and then [name it as faulty](bugs/t75-marked-stallers-delay-syncs.md). A staller that drops their probes looks to them like a partition, and keeps its 5 s under load.
+
+Over TCP, a segment that is lost twice delays a round by 0.9 s, and the client sees only silence. A marked staller is as silent, and may cost a phone without UDP 4 s in all. Its first round so has no time for that.
+
+A dead peer looks like a distant one until its deadline, so each sync waits 0.3 s longer. Without that wait, a heavier side 300 ms away always loses the race.
 
 A lighter tip with 95% of the winner's work would need 900 samples. The winner then shows 80%, so against that machine a forger with 84% of the honest hash power can pass. Against a drawn peer it cannot.
 
@@ -57,12 +87,10 @@ A lighter tip with 95% of the winner's work would need 900 samples. The winner t
 The scenarios ran on a machine with a load average of 36 to 117, where 0.5.0 missed their p99 targets too. So their p99 is unmeasured.
 A wait of 0.4 s after two lost hellos probably exceeds the 999 ms of the first two.
 
-T75 stays open. The slowest of those syncs find an entry only after 0.8 to 1.15 s. A shared deadline that fits the remainder would also end the examination of an honest side, which takes about seven round trips.
+[T75](bugs/t75-marked-stallers-delay-syncs.md) has the later changes. The slowest of those syncs find an entry only after 0.8 to 1.15 s. A shared deadline that fits the remainder would also end the examination of an honest side, which takes about seven round trips.
 
 ## Known gaps
 
-- A sewn chain can pass 12 samples, and then costs each sync 5 s.
-- A listed entry that misses its one hello is not asked again, so a phone without UDP can miss a heavier side that has no peer.
 - Under load no link check runs, and each *down* peer gets one datagram.
 - If a hostile drawn peer claims the same lighter tip as an honest undrawn machine, its false ancestors can move the start of the winner's audit. This is from reading, and was not reproduced.
 

@@ -69,6 +69,9 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t72-flooded-link](t72-flooded-link.md) | T72: hostile peers flooded the phone's link, and their answers showed that it worked (partly fixed) |
 | [t73-deep-ancestor-evades-marks](t73-deep-ancestor-evades-marks.md) | T73: a staller that names a block just over k deep is never marked |
 | [t74-harmless-claims-use-up-complaints](t74-harmless-claims-use-up-complaints.md) | T74: harmless claims use up a wallet's complaints |
+| [t75-marked-stallers-delay-syncs](t75-marked-stallers-delay-syncs.md) | T75, T80: a marked staller delayed every sync (partly fixed) |
+| [t81-stored-heavier-tip](t81-stored-heavier-tip.md) | T81: a wallet that had adopted an undrawn machine's heavier tip refused afterwards |
+| [t82-hello-of-a-drawn-peer](t82-hello-of-a-drawn-peer.md) | T82: a sync ignored the heavier tip in a drawn peer's hello |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |

@@ -15,7 +15,12 @@ Cases: `partition_hides_heavier_chain`, `monitors_exclude_peers_with_heaviest_ch
 
 **Cost.** See [advisory-tips.md](../advisory-tips.md#costs). No format or message has changed.
 
-**Open**, found by a model that tested the last fixes and wrote none of them. The cases are in `cases/open`.
+**Narrower variants**, found by models that tested those fixes and wrote none of them. Each has a test in `partitions.rs`.
 
-- `add_attested_claim` stores a monitor's heavier tip only for its first machine. With an IPv6 address listed first, an IPv4 phone verified the lighter tip in 24 of 24 syncs.
-- The 5 s apply to each round, so a staller's total is 30 s. One delayed attested syncs by 10 s, and unattested ones by 19 to 23 s. No test bounds that total.
+| variant | cause | fix |
+|---|---|---|
+| With an IPv6 address listed first, an IPv4 phone verified the lighter tip beside a heavier monitor, 24 times of 24. | Its attestation became the claim of only its first machine. | It is the claim of each, also of those that a lookup adds later. |
+| A phone without UDP missed a heavier entry. | The entry got one hello by datagram, and the next hedge went to a peer. | A listed entry that has missed its hello is asked for its claim like a *down* peer, by the carrier that works. |
+| At 10% loss, an entry or a *down* peer with a signed heavier claim was late. | Too few repeats fitted its deadline, and the third moved the next round to TCP. | See [packet loss](../advisory-tips.md#packet-loss). |
+
+**Open**, each with an expected failure there: a long queue at only the heavier side, and loss without UDP if only marked peers are on that side. See [what cannot be told apart](../advisory-tips.md#what-cannot-be-told-apart).

@@ -119,6 +119,11 @@ impl EntryOrder {
         self.replica_offset += count;
     }
 
+    /// Returns the machines of listed entries that have been chosen before the peers.
+    pub(crate) fn list_chosen_entries(&self) -> impl Iterator<Item = Endpoint> {
+        self.listed_choices.iter().copied()
+    }
+
     pub(crate) fn has_choice(&self) -> bool {
         self.position > 0 || !self.listed_choices.is_empty()
     }

@@ -97,7 +97,10 @@ impl Phone {
         (plan.setup.peers, plan.roles) = drawn.iter().map(|address| select_peer(address.port.into())).unzip();
         let (plan, record) = run_plan(plan);
         if let Some(record) = &record {
-            self.memory.record_outcome(&plan.setup.list_candidates(), &record.outcome, self.unix_time);
+            // A promoted monitor or entry has a report too.
+            let nodes =
+                Vec::from_iter((0..plan.setup.count_nodes()).map(|index| plan.setup.build_candidate(index)));
+            self.memory.record_outcome(&nodes, &record.outcome, self.unix_time);
         }
         (plan, record)
     }

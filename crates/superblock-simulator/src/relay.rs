@@ -81,7 +81,7 @@ fn encode_body(response: &Response) -> Vec<u8> {
 
 impl SyncSetup {
     pub(super) fn find_peer(&self, prefix: &KeyPrefix) -> Option<usize> {
-        (0..self.peers.len()).find(|index| self.has_key(*index, prefix))
+        (0..self.count_nodes()).find(|index| self.has_key(*index, prefix))
     }
 
     fn find_monitor(&self, prefix: &KeyPrefix) -> Option<usize> {

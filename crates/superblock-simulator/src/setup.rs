@@ -163,7 +163,7 @@ impl SyncSetup {
         (0..self.peers.len()).map(|index| self.build_candidate(index)).collect()
     }
 
-    fn build_candidate(&self, index: usize) -> Candidate {
+    pub(super) fn build_candidate(&self, index: usize) -> Candidate {
         self.get_node(index).build_candidate(self.get_key_index(index))
     }
 

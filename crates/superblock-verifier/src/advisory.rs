@@ -2,6 +2,7 @@
 //!
 //! Such a tip is *advisory*. The winner must beat it only while its machine serves it promptly, so a hostile machine has no veto.
 //! It counts for no quorum, and its known tips block nothing. A *promoted* claim stands like that of a drawn peer.
+//! The tip in a drawn machine's hello reply is advisory too, if it is far ahead of all claims of that peer.
 
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use crate::{
     evidence::{Origin, list_claim_ancestors},
 };
 
+/// The most machines of one undrawn node that a sync asks. The client may have no route to most of a name's addresses.
+pub const ADVISORY_MACHINE_LIMIT: usize = 8;
 /// The time that a round gets beyond a round trip.
 const ROUND_SERVICE_DURATION: Duration = Duration::from_millis(250);
 /// The most timeouts that the requests to one machine take together, unless the caller extends that.
@@ -59,7 +62,7 @@ struct AdvisoryClaim {
 pub(crate) struct AdvisoryMachine {
     /// The tip of its latest hello reply, and whether a claim has arrived since.
     stated_tip: Option<StatedTip>,
-    has_current_claim: bool,
+    pub(crate) has_current_claim: bool,
     /// Its heaviest claim that it has not lost.
     claim: Option<AdvisoryClaim>,
     /// Whether the monitors' floor replaces the audit against a tip with no more work.
@@ -69,7 +72,7 @@ pub(crate) struct AdvisoryMachine {
     is_attestation: bool,
     request: Option<AdvisoryRequest>,
     /// The time that its ended requests have taken.
-    used_duration: Duration,
+    pub(crate) used_duration: Duration,
     /// The longest extension of any of its requests, which also applies to their total.
     extension: Duration,
     /// From the answer for its claim.
@@ -200,20 +203,17 @@ impl Evidence {
         true
     }
 
-    /// Adds the ready `attestation` of the monitor with the node index `peer` as its claim.
+    /// Adds the ready `attestation` of the monitor with the node index `peer` as the claim of each of its machines.
     pub(crate) fn add_attested_claim(&mut self, peer: usize, attestation: &Attestation) {
-        let endpoint = Endpoint { peer, replica: 0 };
-        if peer < self.peers.len() && self.find_drawn_peer(endpoint).is_none() {
+        if self.peers.get(peer).is_none_or(|node| node.is_promoted) {
+            return;
+        }
+        for replica in 0..self.peers[peer].windows.len().min(ADVISORY_MACHINE_LIMIT) {
+            let (endpoint, Attestation { claim, details, .. }) = (Endpoint { peer, replica }, attestation);
             self.advisory_machines
                 .entry(endpoint)
                 .or_insert(AdvisoryMachine { is_attestation: true, ..AdvisoryMachine::default() });
-            self.add_advisory_claim(
-                endpoint,
-                RequestId::default(),
-                &attestation.claim,
-                Some(&attestation.details),
-                None,
-            );
+            self.add_advisory_claim(endpoint, RequestId::default(), claim, Some(details), None);
         }
     }
 
@@ -247,6 +247,19 @@ impl Evidence {
         }
     }
 
+    /// Returns whether `tip`, which the drawn `peer` has stated, leads all its claims by over k blocks' work.
+    pub(crate) fn supersedes_claims(&self, peer: PeerIndex, tip: StatedTip) -> bool {
+        let headers = self.list_peer_claims(peer).map(|claim| self.get_tip(claim.tip).header());
+        headers.max_by_key(|header| header.work).is_some_and(|header| {
+            tip.is_ready && tip.work.saturating_sub(header.work) > self.compute_suffix_work(header)
+        })
+    }
+
+    /// Returns the work of k blocks with the difficulty of `header`.
+    pub fn compute_suffix_work(&self, header: &Header) -> Work {
+        self.consensus.compute_block_work(header).saturating_mul(self.consensus.suffix_length().into())
+    }
+
     fn list_open_machines(&self) -> impl Iterator<Item = (Endpoint, &AdvisoryMachine)> {
         let machines = self.advisory_machines.iter().map(|(endpoint, machine)| (*endpoint, machine));
         machines.filter(|(_, machine)| !machine.is_dismissed())
@@ -257,6 +270,21 @@ impl Evidence {
         self.list_open_machines()
             .filter(|(_, machine)| machine.stated_tip.is_none() && machine.may_get_claim_request())
             .map(|(endpoint, _)| endpoint)
+    }
+
+    /// Returns the machine whose claim `relay` gives for `node`, if that is certain: itself, or the only one of a peer.
+    pub fn find_relayed_machine(&self, relay: Endpoint, node: PeerIndex) -> Option<Endpoint> {
+        match node.0 == relay.peer {
+            true => Some(relay),
+            false => (node.0 < self.peers().len() && self.has_one_machine(node))
+                .then_some(Endpoint { peer: node.0, replica: 0 }),
+        }
+    }
+
+    /// Returns whether `endpoint` is not drawn, and has given no claim since its last stated tip.
+    pub fn lacks_advisory_claim(&self, endpoint: Endpoint) -> bool {
+        self.find_drawn_peer(endpoint).is_none()
+            && self.advisory_machines.get(&endpoint).is_none_or(|machine| !machine.has_current_claim)
     }
 
     /// Returns the undrawn machines that have stated a tip and are not dismissed, each with its heaviest.

@@ -327,6 +327,10 @@ impl Evidence {
         record.is_late &= !(is_first_claim && peer.windows.contains(&Window::Open));
         if let Origin::Machine { replica, ends_window } = origin {
             record.replica = Some(replica);
+            if let Some(machine) = self.advisory_machines.get_mut(&Endpoint { peer: record.peer.0, replica })
+            {
+                machine.has_current_claim = true;
+            }
             record.machines.claimants.insert(replica);
             peer.ready_replicas.extend(claim.is_ready.then_some(replica));
             record.is_late &= !ends_window

@@ -39,7 +39,7 @@ mod tip;
 mod verifier;
 mod window;
 
-pub use advisory::{AdvisoryGap, StatedTip};
+pub use advisory::{ADVISORY_MACHINE_LIMIT, AdvisoryGap, StatedTip};
 pub use audit::{AuditGap, FORK_SAMPLE_COUNT, Requirement};
 pub use chain::{
     RememberedAudit, StoredChain, StoredTipRelation, VerifiedChain, compute_mean_difficulty, find_stable_tip,

@@ -69,6 +69,14 @@ impl Evidence {
         }
     }
 
+    /// If `node` is a monitor, makes its attestation the claim of its machines that a lookup has added.
+    pub(crate) fn share_attested_claim(&mut self, PeerIndex(node): PeerIndex) {
+        let monitor = node.checked_sub(self.peers().len()).and_then(|index| self.monitors.get(index));
+        if let Some(attestation) = monitor.and_then(|monitor| monitor.attestation.clone()) {
+            self.add_attested_claim(node, &attestation);
+        }
+    }
+
     /// Returns whether the list has monitors.
     pub fn has_monitors(&self) -> bool {
         !self.monitors.is_empty()
@@ -133,6 +141,11 @@ impl Evidence {
     /// Returns whether a majority of the monitors marks `peer`.
     pub fn is_marked(&self, peer: PeerIndex) -> bool {
         self.count_marks(&self.peers[peer.0]).1 >= self.count_majority()
+    }
+
+    /// Returns whether `node` is a peer that a majority of the monitors marks as faulty.
+    pub fn is_faulty(&self, node: PeerIndex) -> bool {
+        self.peers().get(node.0).is_some_and(|peer| self.count_marks(peer).0 >= self.count_majority())
     }
 
     /// Returns the undrawn peers that most of the attestations so far mark, unless a majority of the monitors calls them faulty.

@@ -230,7 +230,10 @@ impl Verifier {
     pub fn add_replicas(&mut self, peer: PeerIndex, replica_count: usize) {
         self.evidence.peers[peer.0].is_unresolved = false;
         let windows = &mut self.evidence.peers[peer.0].windows;
-        windows.resize(replica_count.max(windows.len()), Window::Open);
+        if replica_count > windows.len() {
+            windows.resize(replica_count, Window::Open);
+            self.evidence.share_attested_claim(peer);
+        }
         // A claim has not stalled while any machine has had no round.
         self.stall_claims();
     }
@@ -380,14 +383,16 @@ impl Verifier {
     }
 
     /// Opens a request with which any `endpoint` relays the claims of up to 32 drawn `peers` whose signing keys are
-    /// known. Its timeout has no effect.
+    /// known, and of those with advisory tips. Its timeout has no effect.
     pub fn open_relay_request(&mut self, endpoint: Endpoint, peers: &BTreeSet<PeerIndex>) -> RequestId {
         let id = self.open_request(endpoint, None, Vec::new(), self.evidence.policy.get_claim_limit());
         let peers: Vec<_> = peers
             .iter()
             .filter(|peer| {
-                let is_advisory = self.evidence.has_one_machine(**peer)
-                    && self.evidence.advisory_machines.contains_key(&Endpoint { peer: peer.0, replica: 0 });
+                let is_advisory =
+                    (self.evidence.find_relayed_machine(endpoint, **peer)).is_some_and(|machine| {
+                        machine == endpoint || self.evidence.advisory_machines.contains_key(&machine)
+                    });
                 (self.evidence.peers[peer.0].is_drawn || is_advisory)
                     && self.evidence.peers[peer.0].candidate.signing_key.is_some()
             })
@@ -623,11 +628,11 @@ impl Verifier {
             let Some((peer, root)) = unseen_peers.get_mut(position).and_then(Option::take).zip(root) else {
                 continue;
             };
-            let (endpoint, nonce) =
-                (Endpoint { peer: peer.0, replica: 0 }, RequestNonce { value: root, seed: None });
-            let is_valid = match self.evidence.find_drawn_peer(endpoint) {
+            let nonce = RequestNonce { value: root, seed: None };
+            let is_valid = match self.evidence.find_drawn_peer(Endpoint { peer: peer.0, replica: 0 }) {
                 Some(_) => self.verify_claim(peer, id, Some((relayed, root)), &signed).is_some(),
-                None => self.add_signed_advisory_claim(endpoint, id, &nonce, &signed),
+                None => (self.evidence.find_relayed_machine(source, peer))
+                    .is_some_and(|machine| self.add_signed_advisory_claim(machine, id, &nonce, &signed)),
             };
             if is_valid && signed.get_unverified_claim().0.is_ready {
                 self.evidence.peers[peer.0].pending_relays.clear();

@@ -5,12 +5,19 @@ use std::time::Duration;
 use superblock_verifier::{RequestId, Timeouts};
 use superblock_wire::datagram::MAXIMUM_DATAGRAM_SIZE;
 
-use super::RequestTable;
+use super::{Entry, RequestTable};
 
 /// A ticket with at most this wait is no reason to ask another machine.
 pub(crate) const SHORT_WAIT: Duration = Duration::from_millis(500);
 /// A busy node can keep a request queued for this long.
 pub(crate) const BUSY_DELAY: Duration = Duration::from_millis(1200);
+
+impl Entry {
+    /// Returns whether the last chunk of each unanswered part has arrived, so that the missing ones are probably lost.
+    pub(crate) fn has_last_chunks(&self) -> bool {
+        self.bodies.values().all(|(_, body)| body.has_last_chunk())
+    }
+}
 
 impl RequestTable {
     /// Returns the time at which the last flight of `id` counts as lost.
@@ -21,8 +28,7 @@ impl RequestTable {
             true => timeouts.clock().compute_transfer_time(MAXIMUM_DATAGRAM_SIZE).min(timeout),
             false => Duration::ZERO,
         };
-        let has_ended =
-            || entry.flight_count == 1 && entry.bodies.values().all(|(_, body)| body.has_last_chunk());
+        let has_ended = || entry.flight_count == 1 && entry.has_last_chunks();
         match entry.progress_at {
             // Its cookie has arrived.
             Some(Duration::ZERO) => Duration::ZERO,

@@ -40,9 +40,9 @@ pub(super) struct Query {
 pub(super) struct AdvisoryPlan {
     pub(super) gaps: Vec<(Endpoint, AdvisoryGap)>,
     pub(super) queries: LiteMap<TipIndex, Query>,
-    /// The heavier tips that have passed a screen after their fork points, the heaviest first.
-    pub(super) screened_tips: Vec<TipIndex>,
-    /// One of those that has shown its real work.
+    /// The heavier tips that have passed a screen of over k blocks' work after their fork points.
+    pub(super) costly_tips: Vec<TipIndex>,
+    /// A heavier tip that has shown its real work.
     pub(super) promoted_tip: Option<TipIndex>,
 }
 

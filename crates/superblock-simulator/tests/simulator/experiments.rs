@@ -107,13 +107,13 @@ fn random_syncs_with_monitors_break_no_promise() {
     }
 }
 
-/// A slow search for an entry leaves too little of the 2 s for the examination of marked peers that flood, or that delay at random.
+/// A slow search for an entry leaves too little of the 2 s for the examination of marked peers that delay at random.
 /// Every other target must hold before that one is checked.
 #[test]
 #[should_panic(expected = "T75: ")]
 fn seven_hostile_peers_of_24_meet_the_targets_with_monitors() {
     let report = run_denial(1, None, true, 8, &ProgressBar::hidden());
-    let slow_attacks = ["any, random, always", "false-claim, random, always", "false-claim, flood, always"];
+    let slow_attacks = ["any, random, always", "false-claim, random, always"];
     for mut row in report.rows.iter().cloned() {
         if slow_attacks.contains(&row.attack.as_str()) && row.later_seconds.p99 < 3.5 {
             row.later_seconds.p99 = 0.0;

@@ -12,15 +12,25 @@ use crate::{
 };
 
 impl Verifier {
-    /// Returns `None` if the claims of `endpoint` are not advisory.
+    /// Returns `None` if `endpoint` has no advisory tip, because it is drawn.
     fn get_advisory_machine(&mut self, endpoint: Endpoint) -> Option<&mut AdvisoryMachine> {
         let evidence = &mut self.evidence;
-        (endpoint.peer < evidence.peers.len() && evidence.find_drawn_peer(endpoint).is_none())
-            .then(|| evidence.advisory_machines.entry(endpoint).or_default())
+        match endpoint.peer < evidence.peers.len() && evidence.find_drawn_peer(endpoint).is_none() {
+            true => Some(evidence.advisory_machines.entry(endpoint).or_default()),
+            false => evidence.advisory_machines.get_mut(&endpoint),
+        }
     }
 
-    /// Records that `endpoint` has answered the call. Unless it is drawn, the winner must beat `tip`, or else that machine's claim.
+    /// Records that `endpoint` has answered the call. The winner must beat `tip`, or else that machine's claim.
     pub fn record_answering_machine(&mut self, endpoint: Endpoint, tip: Option<StatedTip>) {
+        let evidence = &mut self.evidence;
+        if evidence
+            .find_drawn_peer(endpoint)
+            .zip(tip)
+            .is_some_and(|(peer, tip)| evidence.supersedes_claims(peer, tip))
+        {
+            evidence.advisory_machines.entry(endpoint).or_default();
+        }
         if let Some((machine, tip)) = self.get_advisory_machine(endpoint).zip(tip) {
             machine.record_stated_tip(tip);
         }
@@ -91,6 +101,11 @@ impl Verifier {
         if let Some(machine) = self.get_advisory_machine(endpoint) {
             machine.extend_deadline(extension);
         }
+    }
+
+    /// Returns the time that the ended requests to the undrawn `endpoint` have taken.
+    pub fn get_advisory_duration(&self, endpoint: Endpoint) -> Duration {
+        self.evidence.advisory_machines.get(&endpoint).map_or(Duration::ZERO, |machine| machine.used_duration)
     }
 
     /// While `is_paused`, no undrawn machine is late.

@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use litemap::LiteMap;
-use superblock_verifier::{AdvisoryGap, Endpoint, PeerIndex, RequestId, Round, TipIndex};
+use superblock_verifier::{
+    ADVISORY_MACHINE_LIMIT, AdvisoryGap, Endpoint, PeerIndex, RequestId, Round, TipIndex,
+};
 
 use super::{
     link_check::LinkCheck,
@@ -19,18 +21,19 @@ use crate::{
 /// The most *down* peers that a sync asks, on an idle and on a loaded network. Dead ones must not hide those behind a partition.
 const IDLE_DOWN_PEER_COUNT: usize = 8;
 const LOADED_DOWN_PEER_COUNT: usize = 3;
-/// The most machines of one such peer that it asks. The client may have no route to most of a name's addresses.
-const DOWN_MACHINE_COUNT: usize = 8;
 
 /// A round with up to this many blocks, such as a screen, goes to all claimants of its tip at once.
 const SMALL_ROUND_BLOCK_COUNT: usize = 16;
 /// A request is sent again after this time, because its deadline has no room for a retransmission timeout.
 const REPEAT_DELAY: Duration = Duration::from_millis(150);
-/// The interval and the limit of its further flights. A marked peer is probably dead or hostile, and can answer each with a flood, so it gets two.
+/// The interval and the limit of its further flights. The marked machines share that limit, because each flight can cause a flood.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(40);
-const FLIGHT_LIMIT: u32 = 8;
-/// The time for two or three TCP retransmissions of one segment.
-const RETRANSMISSION_DURATION: Duration = Duration::from_millis(1500);
+const FLIGHT_LIMIT: u32 = 16;
+/// Their least share, and the limit for a *down* peer that has not answered, which is probably dead.
+const SILENT_FLIGHT_LIMIT: u32 = 2;
+/// The time for TCP's retransmissions of one segment: two or three for a marked machine, and three for any other.
+const MARKED_RETRANSMISSION_DURATION: Duration = Duration::from_millis(1500);
+const RETRANSMISSION_DURATION: Duration = Duration::from_millis(2100);
 
 #[derive(Debug, Default)]
 pub(super) struct AdvisoryRequests {
@@ -42,21 +45,25 @@ pub(super) struct AdvisoryRequests {
 }
 
 impl SyncState {
-    /// Selects the machines that may be the other side of a partition: *down* peers in the random order of the draw, and the monitors
-    /// if no relay has reached most of them.
+    /// Selects the machines that may be the other side of a partition: *down* peers in the random order of the draw, the monitors
+    /// if no relay has reached most of them, and the listed entries that have missed their hellos.
     pub(super) fn select_advisory_machines(&mut self) {
         let (evidence, is_loaded) = (self.evidence(), self.may_be_loaded());
-        if !evidence.has_monitors() || self.reaches_only_websockets() {
+        if self.reaches_only_websockets() {
             return;
         }
-        let (peer_count, monitor_count) =
+        let (peer_count, other_count) =
             if is_loaded { (LOADED_DOWN_PEER_COUNT, 1) } else { (IDLE_DOWN_PEER_COUNT, usize::MAX) };
         let peers = evidence
             .list_down_peers()
             .take(peer_count)
-            .chain(evidence.list_unheard_monitors().take(monitor_count));
-        let machines = peers.flat_map(|peer| self.list_machines(peer).take(DOWN_MACHINE_COUNT));
-        for endpoint in Vec::from_iter(machines) {
+            .chain(evidence.list_unheard_monitors().take(other_count));
+        let machines = peers.flat_map(|peer| self.list_machines(peer).take(ADVISORY_MACHINE_LIMIT));
+        let entries = self.entries.order.list_chosen_entries().filter(|entry| {
+            self.list_machines(PeerIndex(entry.peer))
+                .all(|own| self.table.get_machine(own).greeting.is_none())
+        });
+        for endpoint in Vec::from_iter(machines.chain(entries.take(other_count))) {
             self.verifier.await_advisory_claim(endpoint, is_loaded);
             if self.table.get_machine(endpoint).greeting.is_none() {
                 self.down_machines.insert(endpoint);
@@ -71,6 +78,22 @@ impl SyncState {
                 self.verifier.record_answering_machine(*endpoint, machine.stated_tip);
             }
         }
+    }
+
+    /// Returns whether the entry `endpoint` has stated no tip, or one that its queue may have outdated. A relay request then fetches its claim.
+    fn lacks_current_tip(&self, endpoint: Endpoint) -> bool {
+        let machine = self.table.get_machine(endpoint);
+        machine.greeting.is_some() && (machine.stated_tip.is_none() || machine.wait_count > 0)
+    }
+
+    /// Returns the nodes of those entries for which `relay` can answer.
+    pub(super) fn list_relayed_entries(&self, relay: Endpoint) -> impl Iterator<Item = PeerIndex> {
+        let machines = self.table.machines().keys().copied().filter(move |endpoint| {
+            self.lacks_current_tip(*endpoint)
+                && self.evidence().lacks_advisory_claim(*endpoint)
+                && self.evidence().find_relayed_machine(relay, PeerIndex(endpoint.peer)) == Some(*endpoint)
+        });
+        machines.map(|endpoint| PeerIndex(endpoint.peer))
     }
 
     pub(super) fn list_advisory_requests(
@@ -93,7 +116,7 @@ impl SyncState {
     }
 
     /// Returns whether an overload could explain that `endpoint` is slow. The few nodes on the heavier side of a partition get the
-    /// audits of all clients, so they can be the slowest before they say that they are busy. Without attestations, no mark speaks against it.
+    /// audits of all clients, so they can be the slowest before they say that they are busy.
     fn may_be_swamped(&self, endpoint: Endpoint) -> bool {
         let mut machines = self
             .table
@@ -101,12 +124,13 @@ impl SyncState {
             .iter()
             .filter(|(other, _)| other.peer == endpoint.peer || !self.is_marked(**other));
         machines.any(|(_, machine)| machine.is_busy || machine.wait_count > 0)
-            || (self.evidence().has_monitors() && !self.evidence().is_attested())
     }
 
     /// Returns the driver's time until which the sync waits for the ticket of an undrawn machine with a heavier tip.
     pub(super) fn find_advisory_ticket(&self, plan: &Plan) -> Option<Duration> {
-        let gaps = plan.advisory.gaps.iter().filter(|(_, gap)| matches!(gap, AdvisoryGap::Heavier(_)));
+        let gaps = plan.advisory.gaps.iter().filter(|(endpoint, gap)| {
+            matches!(gap, AdvisoryGap::Heavier(_)) && !self.evidence().is_faulty(PeerIndex(endpoint.peer))
+        });
         let due_times =
             gaps.map(|(endpoint, _)| self.table.get_machine(*endpoint).get_due_time(self.clock().elapsed()));
         due_times.min()?.filter(|_| self.has_load_witness(plan))
@@ -122,6 +146,8 @@ impl AdvisoryRequests {
         let mut unheard = BTreeSet::from_iter(state.evidence().list_unheard_machines().chain(claim_gaps));
         let held_peers = state.hold_down_peers(scheduler);
         unheard.retain(|endpoint| !held_peers.contains(&PeerIndex(endpoint.peer)));
+        // The relay request for the quorum brings those claims too.
+        unheard.retain(|endpoint| !state.lacks_current_tip(*endpoint) || state.has_quorum());
         let timeout = state.verifier.get_advisory_timeout();
         // An outage that has delayed the quorum may have hidden these answers too, so they get a new request.
         let is_first_quorum = state.has_quorum() && !std::mem::replace(&mut self.has_had_quorum, true);
@@ -148,25 +174,42 @@ impl AdvisoryRequests {
                 self.open_round(state, scheduler, plan, endpoint, tip);
             }
         }
+        let marked_rounds = state
+            .list_advisory_requests()
+            .filter(|(_, endpoint, tip)| tip.is_some() && state.is_marked(*endpoint));
+        let marked_count = marked_rounds.count() as u32;
         for (id, endpoint, tip) in Vec::from_iter(state.list_advisory_requests()) {
             let extension = compute_extension(state, plan, id);
             state.verifier.extend_advisory_deadline(endpoint, extension);
             let is_down = tip.is_none() && state.down_machines.contains(&endpoint);
-            let priority = match state.may_be_loaded() {
+            // A full attempt would move the next round to a connection, on which the client cannot repeat it.
+            let has_datagram_answer = state.table.get_machine(endpoint).has_datagram_answer
+                && !state.table.entries()[&id].has_datagram_failure;
+            let priority = match state.may_be_loaded() || has_datagram_answer {
                 _ if is_down => Priority::Once,
                 true => Priority::Normal,
                 false => Priority::Timed,
             };
             scheduler.serve_requests(state, Need::new(&[id], priority));
+            let flight_limit = match state.is_marked(endpoint) {
+                _ if is_down => SILENT_FLIGHT_LIMIT,
+                true => (FLIGHT_LIMIT / marked_count.max(1)).max(SILENT_FLIGHT_LIMIT),
+                false => FLIGHT_LIMIT,
+            };
+            // A marked machine gets no time for losses. Unless others can stand in, its round is repeated before an answer can arrive.
+            let is_urgent = state.is_marked(endpoint) && tip.is_some() && marked_count <= 2;
             let entry = &state.table.entries()[&id];
-            let delay = if entry.flight_count == 1 { REPEAT_DELAY } else { REPEAT_INTERVAL };
-            if (1..if is_down || state.is_marked(endpoint) { 2 } else { FLIGHT_LIMIT })
-                .contains(&entry.flight_count)
+            let delay = if entry.flight_count <= 1 && !is_urgent { REPEAT_DELAY } else { REPEAT_INTERVAL };
+            let repeat_time = match entry.progress_at {
+                None => Some(entry.flight_at + delay),
+                Some(time) => entry.has_last_chunks().then_some(time + REPEAT_INTERVAL),
+            };
+            if (u32::from(!has_datagram_answer)..flight_limit).contains(&entry.flight_count)
+                && entry.is_sent()
                 && !entry.has_datagram_failure
                 && entry.uses_datagrams
-                && entry.progress_at.is_none()
                 && !state.may_be_loaded()
-                && scheduler.is_due(state.verifier.timeouts(), entry.flight_at + delay)
+                && repeat_time.is_some_and(|time| scheduler.is_due(state.verifier.timeouts(), time))
             {
                 state.table.send(&mut state.verifier, id, Carrier::Datagram);
                 scheduler.wake_at(state.now() + REPEAT_INTERVAL);
@@ -219,10 +262,9 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
         && entry.get_stream_activity().is_some_and(|(_, is_connected)| is_connected);
     let timeout_count = u32::from(entry.progress_at.is_some() || has_connected)
         .max(2 * u32::from(state.get_machine(endpoint).has_local_delay && machine.answered_at.is_none()));
-    // The client cannot repeat a lost TCP segment, and the kernel's retransmissions take longer than the deadline.
-    let may_retransmit =
-        !state.has_datagram_answer() && !state.get_machine(endpoint).answered_rounds.is_empty();
-    let gap = plan.advisory.gaps.iter().find(|(other, _)| *other == endpoint).map(|(_, gap)| *gap);
+    // Most monitors have reached a faulty peer and found it stalling, so neither a partition nor a load explains its delay.
+    let gaps = plan.advisory.gaps.iter().filter(|_| !state.evidence().is_faulty(PeerIndex(endpoint.peer)));
+    let gap = gaps.copied().find_map(|(other, gap)| (other == endpoint).then_some(gap));
     state.verifier.get_advisory_timeout() * timeout_count
         + state.table.get_spread_allowance() * u32::from(machine.answered_at.is_some())
         + match gap {
@@ -231,11 +273,18 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
                 state.options.deadline
             }
             Some(AdvisoryGap::Heavier(tip))
-                if plan.advisory.screened_tips.contains(&tip) || state.may_be_swamped(endpoint) =>
+                if plan.advisory.costly_tips.contains(&tip) || state.may_be_swamped(endpoint) =>
             {
                 policy.request_timeout
             }
-            Some(AdvisoryGap::Heavier(_)) if may_retransmit => RETRANSMISSION_DURATION,
+            // Without attestations, no mark speaks against it. But no machine reports a load, so its rounds share one timeout.
+            Some(AdvisoryGap::Heavier(_))
+                if state.evidence().has_monitors() && !state.evidence().is_attested() =>
+            {
+                let used_duration = state.verifier.get_advisory_duration(endpoint);
+                policy.request_timeout.saturating_sub(used_duration).max(compute_loss_allowance(state, id))
+            }
+            Some(AdvisoryGap::Heavier(_)) => compute_loss_allowance(state, id),
             Some(AdvisoryGap::Claim)
                 if machine.is_busy && (machine.greeting.is_some() || state.has_load_witness(plan)) =>
             {
@@ -243,4 +292,18 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
             }
             _ => Duration::ZERO,
         }
+}
+
+/// Returns the time in which the lost packets of `id`, a round about a heavier tip, can be repeated.
+fn compute_loss_allowance(state: &SyncState, id: RequestId) -> Duration {
+    let entry = &state.table.entries()[&id];
+    let is_marked = state.is_marked(entry.endpoint);
+    match state.has_datagram_answer() {
+        _ if is_marked && state.get_machine(entry.endpoint).answered_rounds.is_empty() => Duration::ZERO,
+        true if entry.has_datagram_failure || (is_marked && entry.progress_at.is_none()) => Duration::ZERO,
+        true => state.verifier.get_advisory_timeout(),
+        // The client cannot repeat a lost TCP segment, and the kernel's retransmissions are slow.
+        false if is_marked => MARKED_RETRANSMISSION_DURATION,
+        false => RETRANSMISSION_DURATION,
+    }
 }

@@ -18,8 +18,9 @@ const OUTAGE_LIMIT: u32 = 3;
 pub(super) struct LinkCheck {
     hello_ids: Vec<RequestId>,
     asked_machines: Vec<Endpoint>,
-    /// The link time of the first open hello.
+    /// The link time and the run time of the first open hello.
     started_at: Duration,
+    start_run_time: Duration,
     /// The link has worked after this time.
     confirmed_at: Duration,
     outage_count: u32,
@@ -55,7 +56,10 @@ impl LinkCheck {
         }
         self.cancel_hellos(state);
         self.confirmed_at = self.started_at;
-        let is_outage = state.now() > self.started_at + state.table.get_retransmission_timeout();
+        // A prompt reply refunds the time of a flood, which advances the link time by more than the reply has taken.
+        let duration =
+            state.now().saturating_sub(self.started_at).min(state.clock().run_time() - self.start_run_time);
+        let is_outage = duration > state.table.get_retransmission_timeout();
         self.outage_count += u32::from(is_outage);
         is_outage && self.outage_count <= OUTAGE_LIMIT
     }
@@ -77,7 +81,7 @@ impl LinkCheck {
             if !scheduler.is_due(state.verifier.timeouts(), time) {
                 return true;
             }
-            self.started_at = state.now();
+            (self.started_at, self.start_run_time) = (state.now(), state.clock().run_time());
         }
         machines.retain(|endpoint| {
             self.hello_ids.iter().all(|id| state.table.entries()[id].endpoint != *endpoint)

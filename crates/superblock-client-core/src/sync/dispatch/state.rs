@@ -388,6 +388,7 @@ impl SyncState {
         if let Input::ReplicaCount { peer, count } = input {
             self.entries.order.add_replicas(peer, count);
             self.websockets.add_replicas(peer, count);
+            self.verifier.add_replicas(PeerIndex(peer), count);
         }
         if input.get_peer().is_some_and(|peer| peer >= self.evidence().peers().len()) {
             return true;
@@ -407,7 +408,6 @@ impl SyncState {
             | Input::ReadPass { .. } => {
                 return summarize(self) != summary;
             }
-            Input::ReplicaCount { peer, count } => self.verifier.add_replicas(PeerIndex(peer), count),
             Input::Disconnect { connection, cause, .. } => {
                 self.machines.entry(connection.endpoint).or_default().last_error = Some(cause)
             }
@@ -464,11 +464,10 @@ impl SyncState {
     }
 
     pub(super) fn open_relay_request(&mut self, source: Endpoint, peers: &BTreeSet<PeerIndex>) -> RequestId {
-        let down_peers = self
-            .list_relayed_down_peers()
-            .into_iter()
-            .take(MAXIMUM_RELAYED_PEERS.saturating_sub(peers.len()));
-        let id = self.verifier.open_relay_request(source, &peers.iter().copied().chain(down_peers).collect());
+        let undrawn_nodes = self.list_relayed_entries(source).chain(self.list_relayed_down_peers());
+        let undrawn_nodes = undrawn_nodes.take(MAXIMUM_RELAYED_PEERS.saturating_sub(peers.len()));
+        let nodes = peers.iter().copied().chain(undrawn_nodes).collect();
+        let id = self.verifier.open_relay_request(source, &nodes);
         let requests = self.verifier.list_questions(id).filter_map(|request| match request {
             Request::Relay(request) => Some(Part::Relay(request.clone())),
             _ => None,

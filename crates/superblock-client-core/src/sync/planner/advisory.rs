@@ -30,13 +30,15 @@ impl Planner<'_> {
         }
         let tips = Vec::from_iter(heavier.iter().map(|(_, tip)| *tip).chain(lighter.iter().copied()));
         self.services.extend(tips.iter().map(|tip| (*tip, Service::Prompt)));
-        for (_, tip) in heavier {
-            if self.screen_heavier_tip(winner, tip).is_ok() {
-                self.plan.advisory.screened_tips.push(tip);
-            }
-        }
+        let screened_tips = heavier
+            .into_iter()
+            .map(|(_, tip)| tip)
+            .filter(|tip| self.screen_heavier_tip(winner, *tip).is_ok());
+        let screened_tips = Vec::from_iter(screened_tips);
+        self.plan.advisory.costly_tips =
+            screened_tips.iter().copied().filter(|tip| self.is_costly(winner, *tip)).collect();
         // The tips of one side of a partition differ by a few blocks, and the budget has no room to prove each.
-        if let Some(&tip) = self.plan.advisory.screened_tips.first() {
+        if let Some(&tip) = screened_tips.first() {
             self.plan.advisory.promoted_tip = self.prove_heavier_tip(winner, tip).ok().map(|()| tip);
         } else {
             lighter.into_iter().for_each(|tip| _ = self.audit_against_lighter_tip(winner, tip));
@@ -44,6 +46,20 @@ impl Planner<'_> {
         let queries = tips.into_iter().filter_map(|tip| Some((tip, self.plan.queries.remove(&tip)?)));
         (self.plan.advisory.queries, self.plan.advisory.gaps) = (queries.collect(), gaps);
         Halt::Pending
+    }
+
+    /// Continues unless `leader`, the heaviest drawn tip, is below the stored chain, and an undrawn machine may reach that.
+    pub(super) fn seek_stored_work(&mut self, leader: TipIndex) -> Step<()> {
+        let evidence = self.evidence;
+        if evidence.check_floor(leader).is_ok() {
+            return Ok(());
+        }
+        let mut gaps = evidence.list_advisory_gaps(leader);
+        gaps.retain(|(_, gap)| match *gap {
+            AdvisoryGap::Claim => true,
+            AdvisoryGap::Heavier(tip) | AdvisoryGap::Lighter(tip) => evidence.check_floor(tip).is_ok(),
+        });
+        if gaps.is_empty() { Ok(()) } else { Err(self.examine_advisory_tips(leader, gaps)) }
     }
 
     /// Starts the first requests about the advisory tips that are far from the attested or the expected one, so that a staller's
@@ -93,6 +109,13 @@ impl Planner<'_> {
         wait_until(fork.is_bracketed())?;
         let has_passed = self.require_screen(tip, &fork.start);
         wait_until(has_passed && fork.is_located() && fork.start.height == fork.common_height)
+    }
+
+    /// Returns whether `tip` has clearly more work after its fork than k blocks of `winner`. Samples of a shorter span cost a forger little.
+    fn is_costly(&self, winner: TipIndex, tip: TipIndex) -> bool {
+        let suffix_work = self.evidence.compute_suffix_work(self.evidence.get_tip(winner).header());
+        self.get_work(tip).saturating_sub(self.evidence.locate_fork(winner, tip).start.work)
+            > suffix_work.saturating_add(suffix_work / 16)
     }
 
     /// Continues once `tip` has answered as many samples as either side of a close race, and needs its machine for no proof.

@@ -129,6 +129,11 @@ impl<'a> Planner<'a> {
         }
         if matches!(result, Err(Halt::Pending)) && self.plan.advisory.gaps.is_empty() {
             self.start_advisory_checks();
+            // A drawn peer's further claim can only matter before an adoption.
+            self.plan
+                .advisory
+                .gaps
+                .retain(|(endpoint, _)| self.evidence.find_drawn_peer(*endpoint).is_none());
         }
         self.list_awaited_machines();
         let machines = &self.plan.awaited_machines;
@@ -197,6 +202,9 @@ impl<'a> Planner<'a> {
                     return Err(Halt::Pending);
                 }
                 Ok(Err(Missing::Eligibility(reason))) | Err(Halt::Refuse(reason)) => {
+                    if rank == 0 && self.get_service(tip) < Service::Stalled {
+                        self.seek_stored_work(tip)?;
+                    }
                     return Err(match (rank > 0).then(|| self.wait_for_blockers(tip, &ranking[..rank])) {
                         // Overruling the heavier tips would not end the race.
                         Some(Halt::Refuse(_)) if matches!(reason, UndecidedReason::CloseRace { .. }) => {

@@ -164,10 +164,8 @@ fn seven_peers_that_withhold_the_honest_tips_data_meet_the_target() {
     assert_hostile_target(networks, 200);
 }
 
-/// The honest peers are busy, so the sync prefers the idle impostor for its data. Each marked staller gets a round's whole timeout.
-#[test]
-#[should_panic(expected = "T75: ")]
-fn an_entry_that_corrupts_its_data_on_a_busy_network_causes_no_refusal() {
+/// The honest peers are busy, so the sync prefers the idle impostor for its data. The monitors mark the six stallers.
+fn run_syncs_with_a_corrupting_entry(has_failed_audit: bool) -> Tally {
     let options = AdversaryOptions {
         fault: Some(Fault::Delay),
         datagram_fault: Some(DatagramFault::CorruptData),
@@ -177,12 +175,27 @@ fn an_entry_that_corrupts_its_data_on_a_busy_network_causes_no_refusal() {
     let staller = SimulatedPeer { attestation_fault: AttestationFault::OmitAll, ..build_staller(0) };
     let busy = SimulatedPeer::from_prover(&HONEST).add_overload_marks();
     let mut network = set_up_network(&[vec![impostor], vec![staller; 6], vec![busy; 17]].concat());
+    let marks = (1..7).partition(|_| has_failed_audit);
     network
         .monitors
         .iter_mut()
-        .for_each(|monitor| (monitor.faulty_keys, monitor.down_keys) = (Vec::new(), (1..7).collect()));
+        .for_each(|monitor| (monitor.faulty_keys, monitor.down_keys) = Clone::clone(&marks));
     let mut tally = Tally::default();
     tally.add_syncs("corrupt data", network, 300);
+    tally
+}
+
+/// A monitor names a staller that it reaches as faulty after one audit.
+#[test]
+fn an_entry_that_corrupts_its_data_on_a_busy_network_causes_no_refusal() {
+    run_syncs_with_a_corrupting_entry(true).assert_targets(0, HOSTILE_LIMIT);
+}
+
+/// Each gets a round's whole timeout, like the swamped side of a partition.
+#[test]
+#[should_panic(expected = "T75: ")]
+fn stallers_that_no_monitor_reaches_meet_the_target_on_a_busy_network() {
+    let tally = run_syncs_with_a_corrupting_entry(false);
     tally.assert_targets(0, HOSTILE_LIMIT + ROUND_TIMEOUT);
     let [p99] = compute_percentiles(tally.seconds.iter().copied(), [99]);
     assert!(

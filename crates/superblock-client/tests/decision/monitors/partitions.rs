@@ -11,7 +11,7 @@ use superblock_testkit::{
     chains::{build_branch, build_stored_chain},
 };
 
-use superblock_wire::datagram::DatagramRequest;
+use superblock_wire::{datagram::DatagramRequest, message::shorten_hash};
 
 use super::{LIST_LENGTH, set_up_clients};
 use crate::{
@@ -300,30 +300,146 @@ fn the_last_address_of_a_down_peer_is_asked() {
     }
 }
 
-/// A machine that loses every repeat is late, although it is honest.
+/// The simulated relays have the default tag.
+fn serve_only_relays(node: &SimulatedPeer) -> SimulatedPeer {
+    SimulatedPeer { accepts_streams: false, ..node.clone() }.alter_datagrams(|_, request, actions| {
+        if request.get_tag() == Default::default() { actions } else { Vec::new() }
+    })
+}
+
+/// Only an entry is on the heavier side.
+const HEAVIER_ENTRY: Partition = Partition {
+    heavier_peer_count: 0,
+    heavier_monitor_count: Some(0),
+    entry: Some(Side::Heavier),
+    load: Load::Idle,
+};
+
+const HEAVIER_DOWN_PEER: Partition = Partition { heavier_peer_count: 1, entry: None, ..HEAVIER_ENTRY };
+
+#[test]
+fn the_last_address_of_a_heavier_monitor_is_asked() {
+    let partition = Partition { heavier_monitor_count: Some(1), entry: None, ..HEAVIER_ENTRY };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+        let node = setup.monitors[0].node.clone();
+        setup.monitors[0].node = SimulatedPeer { replicas: vec![node.clone()], ..serve_only_relays(&node) };
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+}
+
+#[test]
+fn an_entry_that_misses_its_hello_is_asked_for_its_claim() {
+    for (heavier_monitor_count, load) in [(Some(0), Load::Idle), (None, Load::Idle), (Some(0), Load::Busy)] {
+        for setup in
+            (Partition { heavier_monitor_count, load, ..HEAVIER_ENTRY }).set_up_syncs(&HONEST, &LIGHTER)
+        {
+            assert_adopts_honest_tip(&SyncSetup { blocks_udp: true, ..setup.clone() }.run_sync());
+            let entry = setup.entries[0]
+                .clone()
+                .alter_datagrams(|context, _, actions| if context.index == 0 { Vec::new() } else { actions });
+            assert_adopts_honest_tip(&SyncSetup { entries: vec![entry], ..setup }.run_sync());
+        }
+    }
+}
+
+#[test]
+fn a_client_with_the_heavier_sides_chain_keeps_following_it() {
+    let heavier_monitor = Partition { heavier_monitor_count: Some(1), entry: None, ..HEAVIER_ENTRY };
+    for partition in
+        [HEAVIER_ENTRY, Partition { heavier_monitor_count: None, ..HEAVIER_ENTRY }, heavier_monitor]
+    {
+        for (setup, depth) in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().zip([0, 0, 3, 3]) {
+            let stored = build_stored_chain(&build_branch(&HONEST, HONEST_HEIGHT - depth, 0, 0));
+            assert_adopts_honest_tip(&SyncSetup { stored: Some(stored), ..setup }.run_sync());
+        }
+    }
+}
+
+/// No peer is marked yet, and the client reaches no monitor. So only the floor stands against the lighter draw.
+#[test]
+fn the_floor_holds_whichever_side_has_most_monitors_and_no_entry() {
+    for (heavier_monitor_count, entry) in [(2, Side::Lighter), (1, Side::Heavier)] {
+        let partition = Partition {
+            heavier_monitor_count: Some(heavier_monitor_count),
+            entry: Some(entry),
+            ..HEAVIER_ENTRY
+        };
+        for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+            for monitor in &mut setup.monitors {
+                *monitor = SimulatedMonitor::new(serve_only_relays(&monitor.node));
+            }
+            let outcome = setup.run_sync().outcome;
+            assert!(outcome.is_attested, "{partition:?}");
+            let result = outcome.result.map(|chain| chain.tip()).map_err(|reason| reason.get_code());
+            assert_eq!(
+                result,
+                if entry == Side::Heavier { Ok(HONEST.tip()) } else { Err("below_attested_work") }
+            );
+        }
+    }
+}
+
+#[test]
+fn a_drawn_peer_whose_hello_states_a_heavier_tip_than_its_claim_is_asked_again() {
+    // The dead peer makes the sync check its link by a hello to a drawn peer, after their claims.
+    let peer = SimulatedPeer::from_tip_change(&LIGHTER, to_duration(330), &HONEST);
+    let mut setup = set_up_clients(&vec![peer.clone(); LIST_LENGTH]).swap_remove(0);
+    setup.monitors.fill(SimulatedMonitor::new(peer));
+    setup.peers[LIST_LENGTH - 1] = SimulatedPeer::new_silent();
+    setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys = vec![LIST_LENGTH - 1]);
+    let mut stated_count = 0;
+    for seed in 0..40 {
+        let record = SyncSetup { seed, ..setup.clone() }.run_sync();
+        let mut answers = record.peers.iter().flat_map(|peer| &peer.answers);
+        if answers.any(|answer| answer.tip == shorten_hash(&HONEST.tip().hash)) {
+            stated_count += 1;
+            assert_adopts_honest_tip(&record);
+        }
+    }
+    assert!(stated_count >= 10, "{stated_count}");
+}
+
+/// Returns the seeds of those of 300 syncs of the client `client_index` that have a claim of the heavier side and adopt another tip.
+fn list_lighter_seeds_with_loss(partition: Partition, client_index: usize) -> Vec<u64> {
+    let setup = partition.set_up_syncs(&HONEST, &LIGHTER).swap_remove(client_index);
+    let is_lighter = |&seed: &u64| {
+        let record = SyncSetup { seed, loss_probability: 0.1, ..setup.clone() }.run_sync();
+        let mut nodes =
+            record.peers[LIST_LENGTH - partition.heavier_peer_count..].iter().chain(&record.entries);
+        nodes.any(|node| !node.claims.is_empty())
+            && record.outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip())
+    };
+    (0..300).filter(is_lighter).collect()
+}
+
+#[test]
+fn a_loss_of_10_percent_does_not_hide_a_heavier_entry() {
+    assert_eq!([0, 1].map(|index| list_lighter_seeds_with_loss(HEAVIER_ENTRY, index)), [[0; 0]; 2]);
+}
+
+#[test]
+fn a_loss_of_10_percent_does_not_hide_a_heavier_down_peer() {
+    assert_eq!(list_lighter_seeds_with_loss(HEAVIER_DOWN_PEER, 0), [0; 0]);
+}
+
+/// TCP's retransmissions take longer than a marked staller may delay a sync.
 #[test]
 #[should_panic(expected = "T69: ")]
-fn a_loss_of_10_percent_does_not_hide_a_heavier_entry() {
-    let partition = Partition {
-        heavier_peer_count: 0,
-        heavier_monitor_count: Some(0),
-        entry: Some(Side::Heavier),
-        load: Load::Idle,
-    };
-    let setups = partition.set_up_syncs(&HONEST, &LIGHTER);
-    let lighter_counts = [0, 1].map(|index| {
-        let records = (0..300)
-            .map(|seed| SyncSetup { seed, loss_probability: 0.1, ..setups[index].clone() }.run_sync());
-        let records = records.filter(|record| !record.entries[0].claims.is_empty());
-        records
-            .filter(|record| record.outcome.result.as_ref().is_ok_and(|chain| chain.tip() != HONEST.tip()))
-            .count()
-    });
-    assert!(
-        lighter_counts.iter().all(|count| *count <= 9),
-        "of 300 syncs by datagram and over Noise: {lighter_counts:?}"
-    );
-    assert!(lighter_counts == [0, 0], "T69: packet loss has made an honest entry late: {lighter_counts:?}");
+fn a_loss_of_10_percent_does_not_hide_a_heavier_down_peer_without_udp() {
+    let seeds = list_lighter_seeds_with_loss(HEAVIER_DOWN_PEER, 1);
+    assert!(seeds.len() <= 15, "{seeds:?}");
+    assert!(seeds.is_empty(), "T69: packet loss has made an honest peer late: {seeds:?}");
+}
+
+/// Until its ticket is due, it answers exactly like the hostile peer "tickets" of `undrawn_machines`, which must have no veto.
+#[test]
+#[should_panic(expected = "T69: ")]
+fn a_long_queue_at_only_the_heavier_side_gives_no_lighter_tip() {
+    for mut setup in HEAVIER_DOWN_PEER.set_up_syncs(&HONEST, &LIGHTER) {
+        setup.peers[LIST_LENGTH - 1] = build_node(&HONEST, Side::Heavier, Load::Queued(20));
+        let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+        assert!(result != Ok(LIGHTER.tip()), "T69: a queue of 20 s has made an honest peer late");
+    }
 }
 
 #[test]

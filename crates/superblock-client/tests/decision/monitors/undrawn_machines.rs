@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use superblock_simulator::{SimulatedMonitor, SimulatedPeer, SyncSetup};
+use superblock_client_core::sync::Transport;
+use superblock_simulator::{SimulatedMonitor, SimulatedPeer, SyncSetup, is_round};
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, Fault, Strategy},
     chains::{build_branch, build_false_claim},
@@ -82,6 +83,66 @@ fn a_hostile_entry_has_no_veto_and_costs_little_time() {
     assert_no_veto(5000, |setup, node| setup.entries = vec![node.clone()]);
 }
 
+/// Such a chain answers every sample, because only its last blocks and its proof are forged.
+#[test]
+fn a_down_peer_with_a_sewn_chain_delays_no_sync_by_2_s() {
+    let mut sewn_count = 0;
+    for seed in 0..24 {
+        let options = AdversaryOptions {
+            fault: Some(Fault::None),
+            fork_depth: 100,
+            ..AdversaryOptions::new(Strategy::ChainSewing, seed)
+        };
+        let adversary = Adversary::build(options, HONEST.view().clone()).unwrap();
+        if !adversary.variant().to_string().contains("sewn_block_count") {
+            continue;
+        }
+        sewn_count += 1;
+        let mut setup = set_up_clients(&fill_list(&[])).swap_remove(0);
+        setup.peers[0] =
+            SimulatedPeer::from_adversary(&adversary).alter_datagrams(|_, request, actions| match request {
+                DatagramRequest::Data { .. } => Vec::new(),
+                _ => actions,
+            });
+        setup.peers[0].accepts_streams = false;
+        setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys = vec![0]);
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert!(record.elapsed < to_duration(2000), "{}: {:?}", adversary.variant(), record.elapsed);
+    }
+    assert!(sewn_count >= 6, "{sewn_count}");
+}
+
+#[test]
+fn the_rounds_of_a_slow_entry_share_one_timeout_in_an_unattested_sync() {
+    let entry = SimulatedPeer::from_prover(&HONEST);
+    let options = AdversaryOptions {
+        fault: Some(Fault::None),
+        fork_depth: 100,
+        ..AdversaryOptions::new(Strategy::ChainSewing, 89)
+    };
+    let forger = SimulatedPeer::from_adversary(&Adversary::build(options, HONEST.view().clone()).unwrap());
+    let delay = to_duration(4000);
+    let forger = forger.delay_messages(move |message, _| delay * u32::from(is_round(message)));
+    for setup in set_up_clients(&fill_list(&[]))
+        .into_iter()
+        .filter(|setup| setup.options.transport == Transport::Streams)
+    {
+        let monitors = vec![SimulatedMonitor::new(SimulatedPeer::new_silent()); 3];
+        let [control, record] = [&entry, &forger].map(|entry| {
+            SyncSetup { monitors: monitors.clone(), entries: vec![entry.clone()], ..setup.clone() }.run_sync()
+        });
+        assert_adopts_honest_tip(&record);
+        // Its last round still gets the time for TCP's retransmissions.
+        assert!(
+            record.elapsed < control.elapsed + ROUND_TIMEOUT + to_duration(2500),
+            "{:?} against {:?}",
+            record.elapsed,
+            control.elapsed
+        );
+    }
+}
+
 /// The forger claims more work than the honest chain has, and the monitors attest that.
 #[test]
 fn an_honest_entry_or_down_peer_exposes_inflated_work() {
@@ -133,5 +194,20 @@ fn an_entry_up_to_k_blocks_behind_is_not_asked_for_its_claim() {
                 !entry.datagrams.iter().any(|(_, request)| matches!(request, DatagramRequest::Claim { .. }))
             );
         }
+    }
+}
+
+/// The tip in the entry's hello is none of the winner's last blocks.
+#[test]
+fn an_entry_with_a_queue_gives_its_claim_in_the_relay_request() {
+    let sibling = build_fork(3, 1);
+    let entry = SimulatedPeer::from_queue(&sibling, |now, _| to_duration(800).saturating_sub(now));
+    for mut setup in set_up_clients(&fill_list(&[])).into_iter().step_by(2) {
+        (setup.entries, setup.options.has_used_datagrams) = (vec![entry.clone()], true);
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        let entry = &record.entries[0];
+        assert!(entry.claims.iter().any(|claim| claim.compute_tip() == sibling.tip()));
+        assert!(!entry.datagrams.iter().any(|(_, request)| matches!(request, DatagramRequest::Claim { .. })));
     }
 }
