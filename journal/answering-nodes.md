@@ -44,7 +44,17 @@ The scenario has 16 peers, 3 monitors and 2 entries, in five positions, with thr
 
 ## Two gaps
 
-A model that read the checker and wrote none of it found these. Neither is closed.
+A model that read the Rust checker and wrote none of it found these. Both are closed.
 
-- Any honest node's ready hello replaces the check of an unattested sync's floor. If that node is then killed or paused, its answer binds nothing either, so neither check runs. The floor should be skipped only if that tip binds.
-- A claim overrides the same node's later hellos at any depth, although a reorg of one block motivated that. It can hide a change during the call.
+| gap | now | planted violation |
+|---|---|---|
+| Any honest node's ready hello replaced the check of an unattested sync's floor. If that node was then killed or paused, its answer bound nothing either. | Only a tip that binds replaces the floor. `audit/` never had this gap: it counts only claims as heard. | `stated_tip_of_a_node_that_then_fails_does_not_replace_the_floor` |
+| A claim overrode the same node's later hellos at any depth, in both checkers. | It excuses only a hello whose tip is within k blocks of the adopted one. | `deep_reorg_after_the_claim_of_a_peer_binds_by_a_hello_or_another_claim`, `test_claim_does_not_excuse_a_distant_hello` |
+
+The second gap hid a fault of the wallet, which ignored a drawn peer's hello ([T82](bugs/t82-hello-of-a-drawn-peer.md)).
+
+## The floor where no entry can attest
+
+Two positions of the partition scenario need no check of the floor ([why](bugs/flaky-unattested-partition.md)). A second model, which had not made that change, confirmed it:
+the floor applies only to an attested sync or one with an unheard peer, so the requirement tested which machine a hedge chose. Both positions still allow no lighter tip at all after the marks, which implies the floor.
+`the_floor_holds_whichever_side_has_most_monitors_and_no_entry` checks them in virtual time, with every sync attested and no marks.

@@ -28,6 +28,19 @@ def find_answer_deadline(call: Json, link: Json) -> float | None:
     return float(max(deadline, min(stated_times, default=first_time)))
 
 
+def list_ready_states(states: list[Json], tips: list[Json]) -> list[Json]:
+    ready_hashes = tuple(tip["hash"] for tip in tips if tip["is_ready"])
+    return [state for state in states if state["hash"].startswith(ready_hashes)]
+
+
+def is_near(evidence: Evidence, tip: Json, other_tip: Json) -> bool:
+    """Returns whether both tips are honest, and at most k blocks after their fork point."""
+    first, second = evidence.tree.find_block(tip), evidence.tree.find_block(other_tip)
+    if first is None or second is None:
+        return False
+    return max(first.height, second.height) - evidence.tree.find_fork_point(first, second).height <= evidence.network.k
+
+
 def check_answering_nodes(evidence: Evidence, report: Report, call: Json, real_work: int) -> None:
     for link in call["links"]:
         node, deadline = link["node"], find_answer_deadline(call, link)
@@ -35,11 +48,13 @@ def check_answering_nodes(evidence: Evidence, report: Report, call: Json, real_w
             continue
         states = evidence.list_states(node, call["start"], deadline)
         statuses = [(time, read_status(text)) for time, text in link.get("statuses", [])]
-        # A sync cannot follow each reorg that happens after a node has claimed, so a claim replaces the hellos.
-        claims = [tip for time, tip in list_delivered_tips(link) if time <= deadline and tip["is_ready"]]
-        stated_tips = claims or [tip for time, tip in [*statuses, *list_delivered_tips(link)] if time <= deadline]
-        ready_hashes = tuple(tip["hash"] for tip in stated_tips if tip["is_ready"])
-        required_states = [state for state in states if state["hash"].startswith(ready_hashes)]
+        claims = [tip for time, tip in list_delivered_tips(link) if time <= deadline]
+        stated_tips = claims + [tip for time, tip in statuses if time <= deadline]
+        required_states = list_ready_states(states, stated_tips)
+        # A sync cannot follow each shallow reorg that happens after a node has claimed.
+        if claimed_states := list_ready_states(states, claims):
+            distant_states = [state for state in required_states if not is_near(evidence, call["sync"]["tip"], state)]
+            required_states = claimed_states + distant_states
         if not stated_tips and states and all(state["is_ready"] for state in states):
             required_states = [min(states, key=lambda state: int(state["work"]))]
         if not required_states:

@@ -9,6 +9,8 @@ from pathlib import Path
 import pytest
 from recording import HISTORY_HEIGHT, Recording
 
+from superblock_audit import answers
+from superblock_audit.evidence import Evidence
 from superblock_audit.loopback import LoopbackRun, wait_until
 from superblock_audit.records import Json
 
@@ -58,4 +60,15 @@ def test_tip_below_an_undrawn_entrys_is_reported(monitored_run: RecordedRun) -> 
         call["sync"].update(tip=recording.fetch_old_tip(), peers=[])
         for link in call["links"]:
             link.update(packets=[], relay_datagrams=[], claim_datagrams=[], has_claim_request=False)
+    assert "work_of_every_answering_node" in recording.check_promises().violations
+
+
+def test_claim_does_not_excuse_a_distant_hello(monitored_run: RecordedRun, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Each node claims the adopted tip, and states its real one in a hello."""
+    recording, list_states = Recording(*monitored_run), Evidence.list_states
+    claim = recording.fetch_old_tip() | {"is_ready": True}
+    monkeypatch.setattr(answers, "list_delivered_tips", lambda _: [(0, claim)])
+    monkeypatch.setattr(Evidence, "list_states", lambda *arguments: [*list_states(*arguments), claim])
+    for call in recording.list_records(type="monitored_call"):
+        call["sync"].update(tip=recording.fetch_old_tip(), peers=[])
     assert "work_of_every_answering_node" in recording.check_promises().violations

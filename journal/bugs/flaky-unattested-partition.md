@@ -4,4 +4,4 @@ Found by CI, in one of three runs: `no_lighter_tip_wins_with_most_monitors_on_th
 
 **Cause.** Every scenario with monitors had to check the floor at least once, which needs an attested sync. If no entry is on the side of most monitors, a sync is attested only by chance.
 
-**Fix.** The two such positions no longer need that check. A violation of the floor still fails them, as does any lighter tip. Nobody else has checked this change.
+**Fix.** The two such positions no longer need that check. A violation of the floor still fails them, as does any lighter tip. [Another model has confirmed that](../answering-nodes.md#the-floor-where-no-entry-can-attest).

@@ -17,7 +17,11 @@ use crate::recording::{AnswerRecord, SyncRecord};
 
 impl SyncChecker<'_> {
     /// Returns the tip that the node of `answer` had then, if it is honest, was ready and stayed connected.
-    fn find_binding_tip(&self, sync: &SyncRecord, answer: &AnswerRecord) -> Option<BlockReference> {
+    pub(super) fn find_binding_tip(
+        &self,
+        sync: &SyncRecord,
+        answer: &AnswerRecord,
+    ) -> Option<BlockReference> {
         let (node, (start_us, end_us)) = (&answer.node, self.get_period(sync));
         let answer_period = (start_us, answer.time_us.saturating_add(self.clock_tolerance_us));
         let stated = answer.stated_tip.and_then(|(hash, is_ready)| {
@@ -38,14 +42,17 @@ impl SyncChecker<'_> {
             }
         }
         for (node, tips) in node_tips {
-            // A node that has shown a heavier tip has left the lighter ones. Its claims replace its hellos, because a sync
-            // cannot follow each reorg that happens after a peer has claimed.
             let claims = recorded
                 .claims
                 .iter()
                 .filter(|(peer, claim)| load.peers[*peer].key == node && claim.is_ready);
             let claimed_tip = claims.map(|(_, claim)| claim.tip).max_by_key(|tip| tip.work);
-            let Some(node_tip) = claimed_tip.or(tips.into_iter().max_by_key(|tip| tip.work)) else {
+            // A sync cannot follow each shallow reorg that happens after a node has claimed.
+            let stated_tips = tips
+                .into_iter()
+                .filter(|tip| claimed_tip.is_none() || self.is_near(recorded, tip) != Some(true));
+            // A node that has shown a heavier tip has left the lighter ones.
+            let Some(node_tip) = stated_tips.chain(claimed_tip).max_by_key(|tip| tip.work) else {
                 continue;
             };
             let is_kept = self.has_real_work_of(recorded, &node_tip);

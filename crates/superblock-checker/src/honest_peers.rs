@@ -193,7 +193,11 @@ impl SyncChecker<'_> {
         AskedPeer { is_honest: true, is_timely, may_be_refuted: false, claims, unheard_tips }
     }
 
-    fn is_near(&self, adoption: &RecordedAdoption<'_>, other_tip: &BlockReference) -> Option<bool> {
+    pub(super) fn is_near(
+        &self,
+        adoption: &RecordedAdoption<'_>,
+        other_tip: &BlockReference,
+    ) -> Option<bool> {
         match adoption.tip.height.abs_diff(other_tip.height) {
             _ if adoption.tip == other_tip => Some(true),
             distance if distance > adoption.load.k => Some(false),

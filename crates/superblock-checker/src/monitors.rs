@@ -102,11 +102,14 @@ impl SyncChecker<'_> {
             return None;
         }
         // A wrong reply over Noise refutes a hostile peer, which has then been heard.
-        // An honest node that has stated a ready tip may be an undrawn entry, and `check_answers` holds the sync to that tip.
+        // An honest node that has stated a ready tip may be an undrawn entry. It is heard if `check_answers` holds the sync to that tip.
         let is_unheard = |contact: &&ContactRecord| {
             let key = &load.peers[contact.peer].key;
-            let is_stated =
-                |answer: &AnswerRecord| answer.node == *key && matches!(answer.stated_tip, Some((_, true)));
+            let is_stated = |answer: &AnswerRecord| {
+                answer.node == *key
+                    && answer.stated_tip.is_some()
+                    && self.find_binding_tip(sync, answer).is_some()
+            };
             let is_heard =
                 if is_honest(key) { sync.answers.iter().any(is_stated) } else { contact.has_other_reply };
             contact.answered_us.is_none() && !is_heard

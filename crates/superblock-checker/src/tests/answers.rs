@@ -89,15 +89,31 @@ fn tip_that_a_node_has_left_long_ago_is_no_excuse() {
 }
 
 #[test]
-fn reorg_after_the_claim_of_a_peer_binds_only_by_another_claim() {
-    for (claims, expected) in
-        [(&[2][..], &[][..]), (&[2, 0], &[TipNearHonestPeer, NoLighterTip, LighterForkNeedsSupport])]
-    {
+fn deep_reorg_after_the_claim_of_a_peer_binds_by_a_hello_or_another_claim() {
+    for (claims, expected) in [
+        (&[2][..], &[NoLighterTip][..]),
+        (&[2, 0], &[TipNearHonestPeer, NoLighterTip, LighterForkNeedsSupport]),
+    ] {
         let reorganize_peer = |run: &mut Run| {
             run.ignore_answer(Some(true));
             run.nodes[3..5].iter_mut().for_each(|state| state.tip = run.fork.tip());
             run.nodes[5].time_us = 205;
             run.sync.contacts.push(create_contact(1, claims, 0));
+        };
+        assert_violations(reorganize_peer, expected);
+    }
+}
+
+#[test]
+fn shallow_reorg_binds_by_a_hello_only_without_a_claim() {
+    for (has_claim, expected) in [(true, &[][..]), (false, &[NoLighterTip])] {
+        let reorganize_peer = |run: &mut Run| {
+            assert!(run.old.tip().work < run.new.tip().work);
+            run.fork = Prover::new(run.old.view().clone()).unwrap();
+            run.replies[2].tip = run.old.tip();
+            run.ignore_answer(Some(true));
+            run.nodes[5].time_us = 205;
+            run.sync.contacts.extend(has_claim.then(|| create_contact(1, &[2], 0)));
         };
         assert_violations(reorganize_peer, expected);
     }

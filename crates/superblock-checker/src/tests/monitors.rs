@@ -137,3 +137,14 @@ fn stated_tip_of_an_honest_node_without_a_claim_replaces_the_floor() {
         assert_violations(state_tip, expected);
     }
 }
+
+#[test]
+fn stated_tip_of_a_node_that_then_fails_does_not_replace_the_floor() {
+    let pause_node = |run: &mut Run| {
+        run.adopt_fork_without_honest_peer(3);
+        let stated_tip = Some((superblock_wire::message::shorten_hash(&run.new.tip().hash), true));
+        run.sync.answers.push(AnswerRecord { node: NODES[1], time_us: 210, stated_tip });
+        run.add_fault(250, 1, "pause");
+    };
+    assert_violations(pause_node, &[MonitorFloor]);
+}
