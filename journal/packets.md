@@ -81,3 +81,42 @@ about 12 packets more. Under load, those phones also take two more round trips, 
 | One system call for a reply | none | Nodes already use segmentation offload and `io_uring`. |
 | No early download before half of the peers have answered | measured: 3% of the headers with near hostile peers | One more rule. |
 | The rival's proof as the guide of the fork search | measured: none | |
+
+## After a ticket
+
+On 20 one-core provers with 3 monitors, 100 ms links and 2 million phones in 20 s, a sync cost a prover 14.2 packets. The target was 11. Without retries and second hellos, the calculated parts were:
+
+| part | before | now | change |
+|---|---|---|---|
+| hello and ticket | 2 | 2 | |
+| attestations | 2 | 2 | |
+| requests for the claims and the update | 2 | 1 | joint bundle |
+| the claims and the update | 6.5 | 5.45 | packed claims, -0.4; the tail, -0.65 |
+| between nodes, at 2,000 syncs/s for each prover | 0.85 | 0.25 | longer batches |
+
+**The joint bundle.** A sync that had waited did not request the update with the claims, because a new block between the attestations and the claims wastes it: about 7% of the syncs at one block in 5 s, at six packets each.
+Now the node holds the update until it has the claims, and sends that of the heaviest claimed tip. The wallet tries a complete answer for whichever tip it needs, since the tip's hash authenticates it.
+Only a sync with a ticket does this. For any other, the update's transfer overlaps the relay's wait, and the claims stay in a packet that fits every MTU.
+
+**Packed claims** follow the update's last chunk if both fit 1,372 bytes, which they do in about two syncs of five.
+
+**The tail.** Three attestations took about 750 bytes of their packet. If they agree, their claim is now sent once, and the update's last 900 bytes or so fill the rest. Using the end keeps the other chunks aligned, so a repair is unchanged.
+
+**Longer batches.** Each relay asked 22 machines 20 times a second. While wallets wait in its queue, it asks the peers every quarter of that wait, at most every 250 ms, and the monitors as before.
+The answers of such a batch are spread over its interval. Together they would take about 130 ms of the core, which the gate reads as an overload.
+
+**Retries** inherited a ticket but not the knowledge that its machine accepts bundles, so they sent 3.6 packets where a first attempt sent 2.15.
+
+On that cluster, the joint bundle, packed claims and longer batches together gave 13.3 packets. Of those, the update and the claims were 6.1, and the nodes' own traffic 0.3. That run had neither the tail nor the fix of the retries, which were 35% of its phones.
+
+**What failed.** The load's observer attributed a joint answer to the requested tip, and reported 34 false violations of `single_chain_proof` in one run. It now records it for the claimed tip that it ends in, and any other for the requested one.
+
+| not built | calculated gain | why not |
+|---|---|---|
+| The claims requested with the attestations | 2 | A monitor that sees the draw could mark its honest peers. Drawing again after marks gives it two tries. |
+| All peers' claims with the attestations, and the draw afterwards | 1.4 with 20 peers | It grows with the list, discards claims that have arrived, and nonces must derive from the monitors' challenges. |
+| The attestations with the ticket | 2 | The marks and the floor would be as old as the wait, and every hello of a surge would wait for a batch. |
+| Padding the last chunk, so that the claims share its write | no packet | A small MTU would lose every chunk, and the wallet would not learn why. |
+| Numbers coded by their expected size | 0.25 | A second encoding of headers. |
+| One hash for the peaks that a path shares with its root | 0.1 | It changes the trusted core. |
+| Datagrams of 1,452 bytes | 0.3 | Many mobile paths have an MTU below 1,500. |

@@ -111,7 +111,7 @@ fn add_datagram_seeds(add_seed: AddSeed) {
                 let tip = shorten_hash(&HONEST.tip().hash);
                 let request = Request::Ancestry { stored_height: 20 };
                 requests.push(DatagramRequest::Relay { tag, cookie, request: create_relay_request() });
-                requests.push(DatagramRequest::Attest { tag, cookie, request: create_relay_request() });
+                requests.push(DatagramRequest::Attest { tag, cookie, request: create_relay_request(), tail: None });
                 requests.push(DatagramRequest::Data { tag, tip, range, cookie, checksum: Some([1, 2]) });
                 requests.push(DatagramRequest::Query { tag, tip, cookie, offset: 1, length: 2000, request });
             }

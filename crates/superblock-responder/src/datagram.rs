@@ -24,11 +24,11 @@ pub struct DatagramResponder {
     cookie_key: CookieKey,
 }
 
-/// Returns up to `length` bytes of `body` from `offset`, in one or more chunks.
-fn split_into_chunks(body: &[u8], offset: u32, length: u32) -> impl Iterator<Item = Chunk> {
+/// Returns up to `length` bytes of `body` from `offset`, except for its last `tail_length`, in one or more chunks.
+fn split_into_chunks(body: &[u8], offset: u32, length: u32, tail_length: u16) -> impl Iterator<Item = Chunk> {
     let body_length = body.len() as u32;
     let start = offset.min(body_length);
-    let end = start.saturating_add(length).min(body_length);
+    let end = start.saturating_add(length).min(body_length.saturating_sub(tail_length.into())).max(start);
     let chunk_length =
         if length.is_multiple_of(LARGE_CHUNK_LENGTH) { LARGE_CHUNK_LENGTH } else { CHUNK_LENGTH };
     (start..end.max(start + 1)).step_by(chunk_length as usize).map(move |offset| {
@@ -39,7 +39,18 @@ fn split_into_chunks(body: &[u8], offset: u32, length: u32) -> impl Iterator<Ite
 
 /// Returns the one or more [`DatagramReply::Data`] that carry up to `length` bytes of `body` from `offset`.
 pub fn split_body(tag: Tag, body: &[u8], offset: u32, length: u32) -> impl Iterator<Item = DatagramReply> {
-    split_into_chunks(body, offset, length).map(move |chunk| DatagramReply::Data { tag, chunk })
+    split_body_without_tail(tag, body, offset, length, 0)
+}
+
+/// Like [`split_body`], but omits the last `tail_length` bytes of `body`.
+pub fn split_body_without_tail(
+    tag: Tag,
+    body: &[u8],
+    offset: u32,
+    length: u32,
+    tail_length: u16,
+) -> impl Iterator<Item = DatagramReply> {
+    split_into_chunks(body, offset, length, tail_length).map(move |chunk| DatagramReply::Data { tag, chunk })
 }
 
 /// Returns the one datagram with `body` that a hello has paid for.
@@ -116,7 +127,7 @@ impl DatagramResponder {
                     let stripe = stripe.filter(|_| signed.known_tips().is_empty()).and_then(|range| {
                         let tip = shorten_hash(&signed.get_unverified_claim().0.tip.compute_hash());
                         let update = source.find_update(&tip, range.rounded_height, None)?;
-                        split_into_chunks(&update, range.offset, range.length.min(STRIPE_LENGTH)).next()
+                        split_into_chunks(&update, range.offset, range.length.min(STRIPE_LENGTH), 0).next()
                     });
                     send_reply(index, DatagramReply::Claim { tag, signed, cookie: create_cookie(), stripe });
                 }

@@ -10,7 +10,7 @@ mod responses;
 mod stream;
 mod tip_source;
 
-pub use datagram::{DatagramResponder, build_single_reply, split_body};
+pub use datagram::{DatagramResponder, build_single_reply, split_body, split_body_without_tail};
 pub use query::{encode_query_body, is_query_request};
 pub use responses::{RespondError, build_claim, build_details, build_responses, encode_responses, respond};
 pub use stream::{StreamResponder, build_unknown_tip, build_wait_response};

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 use superblock_chain::Hash;
 
 use crate::{
-    Claim, ClaimDetails, KeyPair, PublicKey, SigningKey, encode,
+    Claim, ClaimDetails, KeyPair, PublicKey, SigningKey,
+    datagram::Chunk,
+    decode, encode,
+    message::{ShortHash, shorten_hash},
     noise::PROTOCOL_VERSION,
     nonce_tree::{Nonce, NoncePath},
     relay::{KeyPrefix, MAXIMUM_RELAY_PATH_BYTES, compute_batch_root},
@@ -98,6 +101,18 @@ impl SignedAttestation {
     }
 }
 
+/// An attestation with its position, but without its claim and details.
+type ShortAttestation = (u8, Marks, Challenge, [[u8; 32]; 2]);
+
+/// The last bytes of the update of `tip`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UpdateTail {
+    /// The tip of the attestations that it has come with.
+    pub tip: ShortHash,
+    /// It ends with its body, and does not start with it.
+    pub chunk: Chunk,
+}
+
 /// The answer to a [`Request::Attest`](crate::Request::Attest), which nobody has verified yet. The default omits every attestation.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RelayedAttestations {
@@ -122,6 +137,44 @@ impl RelayedAttestations {
                 return bytes;
             }
         }
+    }
+
+    /// Returns the tip of the attestations, if all have the same claim and details.
+    pub fn find_common_tip(&self) -> Option<ShortHash> {
+        let mut claims =
+            self.attestations.iter().map(|(_, own)| (own.attestation.claim, own.attestation.details));
+        let first = claims.next()?;
+        claims.all(|other| other == first).then(|| shorten_hash(&first.0.tip.compute_hash()))
+    }
+
+    /// Returns a shorter encoding, filled up to `byte_limit` with the tail of `update`. That must be of [`Self::find_common_tip`].
+    /// Returns `None` if no byte of it fits.
+    pub fn encode_with_tail(&self, update: &[u8], byte_limit: usize) -> Option<Vec<u8>> {
+        let (first, others) = self.attestations.split_at_checked(1)?;
+        let others = others.iter().map(|(position, SignedAttestation { attestation, signature })| {
+            (*position, attestation.marks.clone(), attestation.challenge, *signature)
+        });
+        let mut bytes = encode(&(&self.path, first, Vec::<ShortAttestation>::from_iter(others)));
+        let length = byte_limit.checked_sub(bytes.len() + Chunk::OVERHEAD)?.min(update.len().checked_sub(1)?);
+        let (body_length, offset) = (update.len() as u32, update.len() - length);
+        bytes.extend(encode(&Chunk { body_length, offset: offset as u32, bytes: update[offset..].to_vec() }));
+        (length > 0).then_some(bytes)
+    }
+
+    /// Decodes the `body` of a datagram, whether or not it is from [`Self::encode_with_tail`].
+    pub fn decode_with_tail(body: &[u8]) -> Option<(Self, Option<UpdateTail>)> {
+        let (mut relayed, rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
+        if rest.is_empty() {
+            return Some((relayed, None));
+        }
+        let ((others, chunk), tip): ((Vec<ShortAttestation>, Chunk), _) =
+            (decode(rest).ok()?, relayed.find_common_tip()?);
+        let Attestation { claim, details, .. } = relayed.attestations[0].1.attestation;
+        for (position, marks, challenge, signature) in others {
+            let attestation = Attestation { claim, details, marks, challenge };
+            relayed.attestations.push((position, SignedAttestation { attestation, signature }));
+        }
+        Some((relayed, chunk.is_tail().then_some(UpdateTail { tip, chunk })))
     }
 
     /// Returns at most [`MAXIMUM_MONITOR_COUNT`] attestations, each with its monitor's position in the request.

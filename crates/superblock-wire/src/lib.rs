@@ -28,7 +28,7 @@ mod toml_text;
 pub use admission::{EntryStatus, StreamHello, Ticket};
 pub use attestation::{
     Attestation, Challenge, MAXIMUM_MARK_COUNT, MAXIMUM_RELAYED_ATTESTATIONS_BYTES, Marks,
-    RelayedAttestations, SignedAttestation,
+    RelayedAttestations, SignedAttestation, UpdateTail,
 };
 pub use complaint::{Complaint, NonceSeed};
 pub use entry_address::{EntryAddress, MAXIMUM_WEBSOCKET_MESSAGE_BYTES, WebSocketTarget};

@@ -66,6 +66,8 @@ impl RequestTable {
         attachment: Option<RelayRequest>,
     ) {
         let timeout = self.get_retransmission_timeout();
+        let joint_body = self.joint_request.and_then(|id| self.entries.get(&id)?.bodies.get(&0));
+        let tail_length = joint_body.map_or(0, |(_, body)| body.count_tail_bytes());
         let entry = self.entries.get_mut(&id).expect("the caller has found the entry");
         let (endpoint, run_time, round_trip_count) =
             (entry.endpoint, timeouts.clock().run_time(), self.round_trip_count + 1);
@@ -107,7 +109,7 @@ impl RequestTable {
             {
                 *packet = bundle;
                 if self.sent_datagrams.last().map(|sent| sent.id) == self.joint_request {
-                    mark_joint_bundle(packet);
+                    mark_joint_bundle(packet, tail_length);
                 }
             } else {
                 self.actions.push_back(Action::SendDatagram { endpoint, datagram });
@@ -160,11 +162,28 @@ impl RequestTable {
                     checksum,
                 },
                 Part::Relay(request) => DatagramRequest::Relay { tag, cookie, request },
-                Part::Attest(request) => DatagramRequest::Attest { tag, cookie, request },
+                Part::Attest(request, tail) => DatagramRequest::Attest { tag, cookie, request, tail },
                 Part::Complaint(complaint) => DatagramRequest::Complaint { tag, complaint },
                 Part::Query(request) => DatagramRequest::Query { tag, tip, cookie, offset, length, request },
             });
         }
+    }
+
+    /// Lets the unsent request `id` for an update be answered together with a relay request in its packet, and without `tail`.
+    pub(crate) fn mark_joint_request(&mut self, id: RequestId, tail: Option<Chunk>) {
+        self.joint_request = Some(id);
+        if let Some((_, body)) = self.entries.get_mut(&id).and_then(|entry| entry.bodies.get_mut(&0)) {
+            body.tail = tail;
+        }
+    }
+
+    pub(crate) fn allows_large_chunks(&self) -> bool {
+        self.passes_large_chunks != Some(false)
+    }
+
+    /// Records the loss of a reply that may have had a large chunk.
+    pub(crate) fn record_large_chunk_loss(&mut self) {
+        self.passes_large_chunks.get_or_insert(false);
     }
 
     /// Returns the machines whose hellos by datagram have had no reply.

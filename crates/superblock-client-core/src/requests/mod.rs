@@ -29,7 +29,7 @@ pub(crate) use superblock_verifier::Carrier;
 use superblock_verifier::{Candidate, ConnectionFailure, Endpoint, RequestId, SendStamp, Timeouts};
 use superblock_wire::{
     Complaint, PublicKey, Request,
-    datagram::{BlockChecksum, LoadReport, Nonce, SignedClaim},
+    datagram::{BlockChecksum, LoadReport, Nonce, SignedClaim, TailRequest},
     message::ShortHash,
     relay::RelayRequest,
 };
@@ -85,7 +85,7 @@ pub(crate) enum Part {
     /// The claims of other peers, which concern no tip. A node cannot repeat a part of its answer.
     Relay(RelayRequest),
     /// The same for the attestations of monitors.
-    Attest(RelayRequest),
+    Attest(RelayRequest, Option<TailRequest>),
     /// It needs no cookie, and has no reply.
     Complaint(Box<Complaint>),
 }
@@ -179,7 +179,7 @@ impl Entry {
 
     /// Returns whether a further transmission is allowed. A relay's second answer could hold other claims.
     pub(crate) fn can_repeat(&self) -> bool {
-        !self.bodies.values().any(|(part, _)| matches!(part, Part::Relay(_) | Part::Attest(_)))
+        !self.bodies.values().any(|(part, _)| matches!(part, Part::Relay(_) | Part::Attest(..)))
             || !self.has_sent_part
     }
 

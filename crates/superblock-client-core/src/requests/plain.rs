@@ -65,7 +65,7 @@ impl RequestTable {
         carrier: Carrier,
         sent_at: Duration,
     ) -> RequestId {
-        let (nonce, part) = (request.nonce, Some((Default::default(), Part::Attest(request.clone()))));
+        let (nonce, part) = (request.nonce, Some((Default::default(), Part::Attest(request.clone(), None))));
         let request = PlainRequest::Data { message: Some(Request::Attest(request)), part };
         let is_datagram = carrier == Carrier::Datagram;
         let id = self.insert_plain(timeouts, endpoint, request, is_datagram);

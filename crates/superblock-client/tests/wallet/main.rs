@@ -7,6 +7,7 @@ mod denials;
 mod early_lists;
 mod follow;
 mod hostile_peers;
+mod joint_replies;
 mod local_failures;
 mod many_payments;
 mod mock_peer;

@@ -288,7 +288,7 @@ fn link_relays(peers: &[Arc<MockPeer>]) {
 }
 
 /// A peer's port is its index plus one.
-fn find_peer(peers: &[Arc<MockPeer>], address: &PeerAddress) -> Arc<MockPeer> {
+pub fn find_peer(peers: &[Arc<MockPeer>], address: &PeerAddress) -> Arc<MockPeer> {
     peers[usize::from(address.port) - 1].clone()
 }
 

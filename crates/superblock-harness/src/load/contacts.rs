@@ -12,7 +12,10 @@ use superblock_checker::recording::{AnswerRecord, ContactLog, RecordId, get_unix
 use superblock_client::{DatagramSocket, Environment, io::UdpSockets};
 use superblock_wire::{
     Claim, PeerAddress, PublicKey, RelayedAttestations, Request,
-    datagram::{Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, split_bundle, split_replies},
+    datagram::{
+        Chunk, DatagramReply, DatagramRequest, Nonce, SignedClaim, find_joint_tail_length, split_bundle,
+        split_replies,
+    },
     decode,
     message::{ShortHash, shorten_hash},
     relay::{RelayRequest, RelayedClaims, shorten_key},
@@ -21,7 +24,7 @@ use superblock_wire::{
 use super::{
     observer::Observer,
     peers::AddressBook,
-    replies::{Body, SyncReplies, join_chunks},
+    replies::{Body, Origin, SyncReplies, join_chunks},
 };
 
 /// What the link of one sync has carried.
@@ -155,6 +158,7 @@ struct SentRequest {
     time_us: u64,
     peer: PeerAddress,
     request: DatagramRequest,
+    is_joint: bool,
 }
 
 struct ObservedSocket {
@@ -218,7 +222,7 @@ impl ObservedSocket {
 
     /// Records the claims, attestations and proof data in the `reply` to the request at `request_index`.
     fn observe_content(&mut self, request_index: usize, reply: DatagramReply) -> Option<()> {
-        let SentRequest { peer, request, .. } = &self.requests[request_index];
+        let SentRequest { peer, request, is_joint, .. } = &self.requests[request_index];
         if let (
             DatagramRequest::Attest { request: relay_request, .. }
             | DatagramRequest::Hello { attest: Some(relay_request), .. }
@@ -228,7 +232,15 @@ impl ObservedSocket {
         {
             let bytes = add_relay_chunk(&mut self.relay_chunks, relay_request.nonce, chunk.clone())?;
             if !matches!(request, DatagramRequest::Relay { .. }) {
-                self.traffic.add_attestations(relay_request, &decode(&bytes).ok()?);
+                let (relayed, tail) = RelayedAttestations::decode_with_tail(&bytes)?;
+                self.traffic.add_attestations(relay_request, &relayed);
+                if let (DatagramRequest::Attest { tail: Some(asked), .. }, Some(tail)) = (request, tail) {
+                    let (index, body) = (
+                        self.traffic.find_index(&peer.key)?,
+                        Body::Update { rounded_height: asked.rounded_height },
+                    );
+                    self.traffic.replies.lock().add_chunk(index, tail.tip, body, tail.chunk, Origin::Tail);
+                }
             } else {
                 let request_us = self.find_request_time(&relay_request.nonce)?;
                 self.traffic.add_relayed_claims(
@@ -264,14 +276,15 @@ impl ObservedSocket {
             ) => (tip, Body::Proof { after_height, before_height }, chunk),
             _ => return None,
         };
-        self.traffic.replies.lock().add_chunk(index, tip, body, chunk);
+        let origin = if *is_joint { Origin::JointBundle } else { Origin::Request };
+        self.traffic.replies.lock().add_chunk(index, tip, body, chunk, origin);
         Some(())
     }
 }
 
 impl DatagramSocket for ObservedSocket {
     fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
-        let time_us = get_unix_micros();
+        let (time_us, is_joint) = (get_unix_micros(), find_joint_tail_length(datagram).is_some());
         for request in split_bundle(datagram).filter_map(DatagramRequest::decode) {
             // Any other request can go to an entry, which need not be drawn.
             match &request {
@@ -283,7 +296,7 @@ impl DatagramSocket for ObservedSocket {
                 DatagramRequest::Relay { request, .. } => self.traffic.add_relay_request(request, time_us),
                 _ => {}
             }
-            self.requests.push(SentRequest { time_us, peer: peer.clone(), request });
+            self.requests.push(SentRequest { time_us, peer: peer.clone(), request, is_joint });
         }
         self.inner.send_datagram(peer, datagram)
     }
@@ -323,7 +336,7 @@ mod tests {
         let mut socket = ObservedSocket {
             inner: Box::<UdpSockets>::default(),
             traffic: traffic.clone(),
-            requests: vec![SentRequest { time_us: 5, peer, request }],
+            requests: vec![SentRequest { time_us: 5, peer, request, is_joint: false }],
             relay_chunks: Vec::new(),
         };
         let status = EntryStatus { tip: [7; 20], is_ready: true, ..EntryStatus::default() };
@@ -361,7 +374,7 @@ mod tests {
         traffic.add_relay_request(&request, 5);
         let request = DatagramRequest::Relay { tag: Tag::default(), cookie: Cookie::default(), request };
         let entry = PeerAddress::from_key_pair(&KeyPair::generate(), source);
-        let requests = vec![SentRequest { time_us: 5, peer: entry, request }];
+        let requests = vec![SentRequest { time_us: 5, peer: entry, request, is_joint: false }];
         let mut socket = ObservedSocket {
             inner: Box::<UdpSockets>::default(),
             traffic: traffic.clone(),

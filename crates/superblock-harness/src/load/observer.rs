@@ -11,6 +11,7 @@ use superblock_wire::{
     Claim, PeerAddress, SignedAttestation,
     datagram::{Nonce, SignedClaim},
     encode,
+    message::{ShortHash, shorten_hash},
 };
 
 pub(super) struct Observer {
@@ -86,6 +87,11 @@ impl Observer {
             ends_in_tip
         });
         ends_in_tip.map(|ends_in_tip| (id, ends_in_tip))
+    }
+
+    /// Returns the last header of `segment`.
+    pub(super) fn find_segment_tip(&self, segment: &Segment) -> Option<ShortHash> {
+        Some(shorten_hash(&segment.decode(&self.consensus).ok()?.last()?.hash))
     }
 
     /// Returns the id of an adopted proof. A new one is verified again, as a file.

@@ -35,7 +35,18 @@ impl Body {
     }
 }
 
+/// How a chunk has arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Request,
+    /// In the answer to a joint bundle, which may be for any claimed tip.
+    JointBundle,
+    /// With attestations. It only fills what the other chunks omit.
+    Tail,
+}
+
 struct ReceivedChunk {
+    origin: Origin,
     peer: usize,
     tip: ShortHash,
     body: Body,
@@ -102,8 +113,15 @@ impl SyncReplies {
     }
 
     /// Adds a `chunk` of `body` that `peer` sent for `tip`.
-    pub(super) fn add_chunk(&mut self, peer: usize, tip: ShortHash, body: Body, chunk: Chunk) {
-        self.chunks.push(ReceivedChunk { peer, tip, body, chunk });
+    pub(super) fn add_chunk(
+        &mut self,
+        peer: usize,
+        tip: ShortHash,
+        body: Body,
+        chunk: Chunk,
+        origin: Origin,
+    ) {
+        self.chunks.push(ReceivedChunk { origin, peer, tip, body, chunk });
     }
 
     /// Returns each reply with its peer. A segment of a complete body counts for each peer that sent a part
@@ -116,15 +134,19 @@ impl SyncReplies {
         let mut chunks = std::mem::take(&mut self.chunks);
         let identify_body =
             |received: &ReceivedChunk| (received.tip, received.body, received.chunk.body_length);
-        chunks.sort_by_key(|received| (identify_body(received), received.chunk.offset));
+        chunks.sort_by_key(|own| (identify_body(own), own.origin == Origin::Tail, own.chunk.offset));
         for chunks in chunks.chunk_by(|left, right| identify_body(left) == identify_body(right)) {
-            let Some((tip, bytes)) =
-                self.find_tip(&chunks[0].tip).zip(join_chunks(chunks.iter().map(|received| &received.chunk)))
-            else {
-                continue;
-            };
-            let has_one_author = chunks.iter().all(|other| other.peer == chunks[0].peer);
+            let Some(bytes) = join_chunks(chunks.iter().map(|received| &received.chunk)) else { continue };
+            let has_origin = |origin| chunks.iter().any(|received| received.origin == origin);
+            let is_other = |tip: &&BlockReference| shorten_hash(&tip.hash) != chunks[0].tip;
+            let other_tip = self.claimed_tips.iter().filter(is_other).max_by_key(|tip| tip.work).copied();
+            let other_tip = other_tip.filter(|_| has_origin(Origin::JointBundle));
+            // A repair is for the requested tip, so with a joint answer for another one it is like a second author.
+            let has_one_author = chunks.iter().all(|other| other.peer == chunks[0].peer)
+                && !(other_tip.is_some() && has_origin(Origin::Request));
             for segment in chunks[0].body.decode_segments(&bytes, stored) {
+                let own_tip = other_tip.and_then(|_| self.find_tip(&observer.find_segment_tip(&segment)?));
+                let Some(tip) = own_tip.or(self.find_tip(&chunks[0].tip)).or(other_tip) else { continue };
                 let observation = observer.observe_segment(tip, &segment);
                 if let Some((id, _)) = observation.filter(|(_, ends_in_tip)| *ends_in_tip || has_one_author) {
                     chunks.iter().for_each(|received| self.add_id(received.peer, id));
@@ -139,7 +161,7 @@ impl SyncReplies {
 mod tests {
     use superblock_checker::recording::Recorder;
     use superblock_responder::{build_claim, encode_query_body};
-    use superblock_testkit::chains::build_history;
+    use superblock_testkit::chains::{build_branch, build_history};
     use superblock_wire::{Request, encode};
 
     use super::*;
@@ -166,12 +188,43 @@ mod tests {
         let half_length = bytes.len().div_ceil(2);
         for (index, (peer, half)) in senders.iter().zip(bytes.chunks(half_length)).enumerate().rev() {
             let (body_length, offset) = (bytes.len() as u32, (index * half_length) as u32);
-            replies.add_chunk(*peer, tip, body, Chunk { body_length, offset, bytes: half.to_vec() });
+            replies.add_chunk(
+                *peer,
+                tip,
+                body,
+                Chunk { body_length, offset, bytes: half.to_vec() },
+                Origin::Request,
+            );
         }
         let mut authors: Vec<_> =
             replies.finish_replies(&observer, None)[1..].iter().map(|(peer, _)| *peer).collect();
         authors.dedup();
         authors
+    }
+
+    #[test]
+    fn a_joint_answer_is_recorded_for_the_claimed_tip_that_it_ends_in_and_a_tail_completes_it() {
+        let (new, file) = (build_history(200, 1), tempfile::NamedTempFile::new().unwrap());
+        let old = build_branch(&new, 199, 0, 0);
+        let observer = Observer::new(new.view().consensus().clone(), Recorder::create(file.path()).unwrap());
+        let (body, update) = (Body::Update { rounded_height: 0 }, Update::build(&new, 0).unwrap());
+        let (bytes, find_id) =
+            (encode(&update), |tip| observer.observe_segment(tip, &update.segment).unwrap().0);
+        for (requested_tip, origin, expected_tip) in [
+            (new.tip(), Origin::JointBundle, new.tip()),
+            (old.tip(), Origin::JointBundle, new.tip()),
+            (old.tip(), Origin::Request, old.tip()),
+        ] {
+            let mut replies = SyncReplies::default();
+            replies.add_claim(&observer, 8, &build_claim(&old, true));
+            replies.add_claim(&observer, 9, &build_claim(&new, true));
+            for (range, origin) in [(900..bytes.len(), Origin::Tail), (0..900, origin)] {
+                let (body_length, offset) = (bytes.len() as u32, range.start as u32);
+                let chunk = Chunk { body_length, offset, bytes: bytes[range].to_vec() };
+                replies.add_chunk(1, shorten_hash(&requested_tip.hash), body, chunk, origin);
+            }
+            assert_eq!(replies.finish_replies(&observer, None)[2..], [(1, find_id(expected_tip))]);
+        }
     }
 
     #[test]

@@ -19,7 +19,9 @@ use quinn_udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, SockRef, Socket, Type};
 use superblock_wire::{
     Ticket,
-    datagram::{BlockChecksum, ByteRange, MAXIMUM_DATAGRAM_SIZE, RequestFlags, Tag, get_segment_size},
+    datagram::{
+        BlockChecksum, ByteRange, MAXIMUM_DATAGRAM_SIZE, RequestFlags, Tag, TailRequest, get_segment_size,
+    },
     message::ShortHash,
 };
 use tokio::{io::Interest, net::UdpSocket};
@@ -121,15 +123,19 @@ pub(super) struct ReplyPath {
     pub is_unverified: bool,
     /// The update that leaves with a relay's reply.
     pub joint_update: Option<JointUpdate>,
+    /// From a request for attestations.
+    pub tail_request: Option<TailRequest>,
 }
 
-/// The data request of a [joint bundle](superblock_wire::datagram::is_joint_bundle).
+/// The data request of a [joint bundle](superblock_wire::datagram::find_joint_tail_length).
 #[derive(Clone, Copy)]
 pub(super) struct JointUpdate {
     pub tag: Tag,
     pub tip: ShortHash,
     pub range: ByteRange,
     pub checksum: Option<BlockChecksum>,
+    /// The bytes at the end of the update that the client has.
+    pub tail_length: u16,
 }
 
 impl ReplyPath {
@@ -147,6 +153,7 @@ impl ReplyPath {
             ticket: None,
             is_unverified: false,
             joint_update: None,
+            tail_request: None,
         }
     }
 }

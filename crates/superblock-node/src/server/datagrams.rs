@@ -9,13 +9,14 @@ use std::{
 
 use superblock_admission::{Decision, Traffic};
 use superblock_responder::{
-    DatagramResponder, TipSource, build_single_reply, build_status, is_query_request, split_body,
+    DatagramResponder, build_single_reply, build_status, is_query_request, split_body,
+    split_body_without_tail,
 };
 use superblock_wire::{
     EntryStatus, Request, Ticket,
     datagram::{
-        DatagramReply, DatagramRequest, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest, Subject, is_joint_bundle,
-        pack_reply, set_overload_mark, split_bundle,
+        DatagramReply, DatagramRequest, LARGE_CHUNKS_LENGTH, LOSS_BIT, MAXIMUM_BODY_LENGTH, PeerRequest,
+        Subject, find_joint_tail_length, pack_reply, set_overload_mark, split_bundle,
     },
 };
 
@@ -49,7 +50,7 @@ pub(super) struct DatagramService {
 }
 
 /// Moves the data request of a joint bundle into the path of its relay request, if the gate has admitted both.
-fn join_requests(requests: &mut [(Class, IpAddr, Datagram)]) -> bool {
+fn join_requests(requests: &mut [(Class, IpAddr, Datagram)], tail_length: u16) -> bool {
     let [
         (
             Class::Admitted,
@@ -61,7 +62,7 @@ fn join_requests(requests: &mut [(Class, IpAddr, Datagram)]) -> bool {
     else {
         return false;
     };
-    path.joint_update = Some(JointUpdate { tag, tip, range, checksum });
+    path.joint_update = Some(JointUpdate { tag, tip, range, checksum, tail_length });
     true
 }
 
@@ -92,7 +93,9 @@ impl DatagramService {
                     datagram_count += 1;
                     requests.extend(self.classify_datagram(now, request, path));
                 }
-                if is_joint_bundle(datagram) && join_requests(&mut requests[first_index..]) {
+                if find_joint_tail_length(datagram)
+                    .is_some_and(|length| join_requests(&mut requests[first_index..], length))
+                {
                     requests.remove(first_index);
                     datagram_count -= 1;
                 }
@@ -189,8 +192,10 @@ impl DatagramService {
             self.server.admission.record_traffic(Traffic::Ungated, 1);
             return self.socket.queue_unverified_datagrams(&datagram, path);
         }
-        let mut datagrams = split_body(tag, &body, 0, MAXIMUM_BODY_LENGTH)
-            .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
+        let is_large = path.tail_request.is_some_and(|tail| tail.allows_large_chunk);
+        let mut datagrams =
+            split_body(tag, &body, 0, if is_large { LARGE_CHUNKS_LENGTH } else { MAXIMUM_BODY_LENGTH })
+                .fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
         self.server.metrics.record_events(Event::DatagramBytes, datagrams.len());
         let (mut update_cost, mut packet_count) = (Duration::ZERO, count_datagrams(&datagrams));
         if let Some(update) = path.joint_update {
@@ -207,16 +212,17 @@ impl DatagramService {
         update_cost + self.socket.queue_datagrams(&datagrams, path)
     }
 
-    fn build_update_replies(&self, JointUpdate { tag, tip, range, checksum }: JointUpdate) -> Vec<u8> {
+    fn build_update_replies(
+        &self,
+        JointUpdate { tag, tip, range, checksum, tail_length }: JointUpdate,
+    ) -> Vec<u8> {
         let (source, metrics) = (NodeSource::load(&self.server), &self.server.metrics);
-        let result = source.load_update(tip, range.rounded_height, checksum);
-        result.unwrap_or_else(|error| self.server.node.report_read_error(&error));
-        let Some(update) = source.find_update(&tip, range.rounded_height, checksum) else {
+        let Some(update) = source.fetch_update(tip, range.rounded_height, checksum) else {
             metrics.record_datagrams(DatagramOutcome::Unavailable, 1);
             return DatagramReply::Unavailable { tag }.encode();
         };
         metrics.record_datagrams(DatagramOutcome::Data, 1);
-        split_body(tag, &update, range.offset, range.length)
+        split_body_without_tail(tag, &update, range.offset, range.length, tail_length)
             .fold(Vec::new(), |bytes, reply| reply.append_to(bytes))
     }
 
@@ -278,8 +284,8 @@ impl DatagramService {
         };
         let (subject, tag, request, path) = match datagrams.pop_if(is_relayed) {
             Some((DatagramRequest::Relay { tag, request, .. }, path)) => (Subject::Claim, tag, request, path),
-            Some((DatagramRequest::Attest { tag, request, .. }, path)) => {
-                (Subject::Attestation, tag, request, path)
+            Some((DatagramRequest::Attest { tag, request, tail, .. }, path)) => {
+                (Subject::Attestation, tag, request, ReplyPath { tail_request: tail, ..path })
             }
             _ => return self.send_replies(class, datagrams),
         };

@@ -96,6 +96,18 @@ impl NodeSource {
         caches.recent_updates.find_value(key).or_else(|| caches.other_updates.find_value(key))
     }
 
+    /// Like [`TipSource::find_update`], after [`Self::load_update`].
+    pub(super) fn fetch_update(
+        &self,
+        tip: ShortHash,
+        stored_height: u64,
+        checksum: Option<BlockChecksum>,
+    ) -> Option<Arc<[u8]>> {
+        let result = self.load_update(tip, stored_height, checksum);
+        result.unwrap_or_else(|error| self.server.node.report_read_error(&error));
+        self.find_update(&tip, stored_height, checksum)
+    }
+
     /// Puts the update in its cache, if the node serves `tip`.
     pub(super) fn load_update(
         &self,

@@ -9,7 +9,7 @@ use super::{
 
 /// The most requests in a bundle, and so the most replies that a forged one can cause.
 pub const MAXIMUM_BUNDLE_LENGTH: usize = 4;
-/// The byte after the requests of a [joint](is_joint_bundle) bundle. Release 0.5.0 ignores it.
+/// The byte after the requests of a [joint](find_joint_tail_length) bundle. Release 0.5.0 ignores it.
 const JOINT_MARKER: u8 = 1;
 
 /// The limits for requests without a cookie count packets, so those travel alone.
@@ -47,17 +47,19 @@ fn find_joint_padding(packet: &[u8]) -> Option<&[u8]> {
     }
 }
 
-/// Makes `packet` a [joint](is_joint_bundle) bundle, if it has the requests of one.
-pub fn mark_joint_bundle(packet: &mut Vec<u8>) {
+/// Makes `packet` a [joint](find_joint_tail_length) bundle, if it has the requests of one.
+pub fn mark_joint_bundle(packet: &mut Vec<u8>, tail_length: u16) {
     if find_joint_padding(packet) == Some(&[]) {
         packet.push(JOINT_MARKER);
+        packet.extend(tail_length.to_be_bytes());
     }
 }
 
-/// Returns whether `packet` is a *joint* bundle of a data request and a relay request. A node may send that update with the
-/// claims, for the heaviest of their tips that it serves, and [pack](pack_reply) the replies.
-pub fn is_joint_bundle(packet: &[u8]) -> bool {
-    find_joint_padding(packet) == Some(&[JOINT_MARKER])
+/// Returns the number of bytes at the end of the requested update that the client has, if `packet` is a *joint* bundle of a data request
+/// and a relay request. A node may send that update with the claims, for the heaviest of their tips that it serves, and [pack](pack_reply) the replies.
+pub fn find_joint_tail_length(packet: &[u8]) -> Option<u16> {
+    let [JOINT_MARKER, high, low] = *find_joint_padding(packet)? else { return None };
+    Some(u16::from_be_bytes([high, low]))
 }
 
 /// Appends the data reply `reply` to the last of the concatenated data `replies`, if both fit one packet. Returns whether they do.

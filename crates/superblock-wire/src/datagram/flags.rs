@@ -43,7 +43,13 @@ impl DatagramRequest {
     /// Like [`Self::encode`]. In a request with padding, `flags` replace its last byte. A full datagram omits them.
     pub fn encode_with_flags(&self, flags: RequestFlags) -> Vec<u8> {
         let (mut datagram, byte) = (self.encode(), flags.to_byte());
-        if matches!(self, Self::Claim { .. } | Self::Hello { .. } | Self::Data { checksum: Some(_), .. }) {
+        if matches!(
+            self,
+            Self::Claim { .. }
+                | Self::Hello { .. }
+                | Self::Data { checksum: Some(_), .. }
+                | Self::Attest { tail: Some(_), .. }
+        ) {
             datagram.pop();
             datagram.push(byte);
         } else if byte & !ACCEPTS_MARK_BIT != 0 && datagram.len() < MAXIMUM_DATAGRAM_SIZE {

@@ -12,8 +12,8 @@ mod peer_request;
 mod signed_claim;
 
 pub use bundle::{
-    MAXIMUM_BUNDLE_LENGTH, extend_bundle, is_joint_bundle, mark_joint_bundle, pack_reply, split_bundle,
-    split_replies,
+    MAXIMUM_BUNDLE_LENGTH, extend_bundle, find_joint_tail_length, mark_joint_bundle, pack_reply,
+    split_bundle, split_replies,
 };
 pub use cookie::{
     COOKIE_LIFETIME, Cookie, CookieFields, CookieKey, CookieKind, MAXIMUM_WAIT, TICKET_LIFETIME,
@@ -46,10 +46,7 @@ pub const AMPLIFICATION_LIMIT: usize = 3;
 
 /// The type byte and the tag.
 const HEADER_SIZE: usize = 9;
-/// A chunk's body length, offset and byte count. The first two have a fixed size, so that all full
-/// data replies have one size, which segmentation offload needs.
-const CHUNK_OVERHEAD: usize = 4 + 4 + 2;
-const DATA_REPLY_OVERHEAD: usize = HEADER_SIZE + CHUNK_OVERHEAD;
+const DATA_REPLY_OVERHEAD: usize = HEADER_SIZE + Chunk::OVERHEAD;
 /// The size limit of a [`DatagramReply::Claim`] without a stripe.
 const CLAIM_REPLY_SIZE: usize = HEADER_SIZE + SignedClaim::MAXIMUM_SIZE + size_of::<Cookie>() + 1;
 const _: () = assert!(HEADER_SIZE + EntryStatus::MAXIMUM_SIZE <= CLAIM_REPLY_SIZE);
@@ -58,7 +55,7 @@ const ATTESTATION_REPLY_SIZE: usize = HEADER_SIZE + MAXIMUM_ATTESTATION_BYTES + 
 const _: () = assert!(ATTESTATION_REPLY_SIZE <= MAXIMUM_DATAGRAM_SIZE);
 
 /// The most bytes of an update that fit beside the largest claim.
-pub const STRIPE_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - CLAIM_REPLY_SIZE - CHUNK_OVERHEAD) as u32;
+pub const STRIPE_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - CLAIM_REPLY_SIZE - Chunk::OVERHEAD) as u32;
 /// The most bytes of a body in one [`DatagramReply::Data`].
 pub const CHUNK_LENGTH: u32 = (MAXIMUM_DATAGRAM_SIZE - DATA_REPLY_OVERHEAD) as u32;
 /// The same if the request's `length` is a multiple of this. Release 0.4.0 sends the usual chunks.
@@ -113,6 +110,17 @@ pub struct ByteRange {
     pub length: u32,
 }
 
+/// Lets a relay fill its answer with attestations with an [`UpdateTail`](crate::UpdateTail).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailRequest {
+    /// As in [`ByteRange`].
+    pub rounded_height: u64,
+    /// As in [`DatagramRequest::Data`].
+    pub checksum: Option<BlockChecksum>,
+    /// Whether the answer may have [`LARGE_CHUNK_LENGTH`] bytes.
+    pub allows_large_chunk: bool,
+}
+
 /// Bytes of a body. Past the body's end, it is empty and `offset` is `body_length`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
@@ -128,6 +136,16 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    /// Its body length, offset and byte count. The first two have a fixed size, so that all full
+    /// data replies have one size, which segmentation offload needs.
+    pub(crate) const OVERHEAD: usize = 4 + 4 + 2;
+
+    pub(crate) fn is_tail(&self) -> bool {
+        self.is_valid()
+            && (1..self.body_length).contains(&self.offset)
+            && self.offset as usize + self.bytes.len() == self.body_length as usize
+    }
+
     fn is_valid(&self) -> bool {
         self.body_length <= MAXIMUM_BODY_LENGTH
             && u64::from(self.offset) + self.bytes.len() as u64 <= self.body_length.into()
@@ -205,6 +223,8 @@ pub enum DatagramRequest {
         cookie: Cookie,
         /// The nonce and at most [`MAXIMUM_MONITOR_COUNT`] monitors.
         request: RelayRequest,
+        /// Release 0.5.0 reads it as padding.
+        tail: Option<TailRequest>,
     },
     /// From a relay to a monitor. Answered by [`DatagramReply::Attestation`], and by any other node with [`DatagramReply::Unavailable`].
     Attestation {
@@ -346,6 +366,8 @@ impl DatagramRequest {
     pub fn reduce_chunk_length(&mut self) {
         if let Self::Data { range: ByteRange { length, .. }, .. } | Self::Query { length, .. } = self {
             *length = (*length).min(MAXIMUM_BODY_LENGTH);
+        } else if let Self::Attest { tail: Some(tail), .. } = self {
+            tail.allows_large_chunk = false;
         }
     }
 
@@ -354,7 +376,7 @@ impl DatagramRequest {
         let reply_size = match self {
             Self::Claim { stripe, .. } => {
                 CLAIM_REPLY_SIZE
-                    + stripe.map_or(0, |range| CHUNK_OVERHEAD + range.length.min(STRIPE_LENGTH) as usize)
+                    + stripe.map_or(0, |range| Chunk::OVERHEAD + range.length.min(STRIPE_LENGTH) as usize)
             }
             Self::Hello { attest: None, .. } => CLAIM_REPLY_SIZE,
             Self::Hello { .. } => HEADER_SIZE + EntryStatus::MAXIMUM_SIZE + MAXIMUM_DATAGRAM_SIZE,
@@ -381,8 +403,11 @@ impl DatagramRequest {
                 let fields = (nonce, None::<ByteRange>, HELLO_MARKER, wait_limit_ms, attest);
                 encode_datagram(CLAIM_REQUEST, tag, &fields)
             }
-            Self::Attest { tag, cookie, ref request } => {
+            Self::Attest { tag, cookie, ref request, tail: None } => {
                 encode_datagram(ATTEST_REQUEST, tag, &(cookie, request))
+            }
+            Self::Attest { tag, cookie, ref request, tail } => {
+                encode_datagram(ATTEST_REQUEST, tag, &(cookie, request, tail, 0u8))
             }
             Self::Attestation { tag, nonce } => encode_datagram(ATTESTATION_REQUEST, tag, &nonce),
             Self::Complaint { tag, ref complaint } => encode_datagram(COMPLAINT, tag, complaint),
@@ -437,8 +462,9 @@ impl DatagramRequest {
             (ATTEST_REQUEST, tag, fields) => {
                 let ((cookie, request), padding): ((_, RelayRequest), _) =
                     postcard::take_from_bytes(fields).ok()?;
+                let tail = padding.split_last().and_then(|(_, bytes)| postcard::from_bytes(bytes).ok()?);
                 (request.peers.len() <= MAXIMUM_MONITOR_COUNT)
-                    .then_some((Self::Attest { tag, cookie, request }, padding))?
+                    .then_some((Self::Attest { tag, cookie, request, tail }, padding))?
             }
             (ATTESTATION_REQUEST, tag, fields) => {
                 let (nonce, padding) = postcard::take_from_bytes(fields).ok()?;

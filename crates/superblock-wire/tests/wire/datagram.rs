@@ -369,10 +369,13 @@ fn only_a_data_request_and_a_relay_request_form_a_joint_bundle_which_gets_the_sa
     for (first, second, expected) in [(&data, &relay, true), (&relay, &data, false), (&data, &data, false)] {
         let bundle = extend_bundle(first, second).unwrap();
         let mut packet = bundle.clone();
-        mark_joint_bundle(&mut packet);
-        assert_eq!((is_joint_bundle(&bundle), is_joint_bundle(&packet)), (false, expected));
+        mark_joint_bundle(&mut packet, 700);
+        assert_eq!(
+            [&bundle, &packet].map(|own| find_joint_tail_length(own)),
+            [None, expected.then_some(700)]
+        );
         assert_eq!(respond(&packet), respond(&bundle));
-        assert!(!is_joint_bundle(&extend_bundle(&packet, &data).unwrap()));
+        assert_eq!(find_joint_tail_length(&extend_bundle(&packet, &data).unwrap()), None);
     }
 }
 

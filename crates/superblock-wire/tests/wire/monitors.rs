@@ -170,7 +170,10 @@ fn a_hello_gives_the_list_version_and_the_cookie_without_which_no_attestation_is
     assert_eq!(status.list_version, u64::MAX);
     let request = RelayRequest { nonce: [1; 16], peers: vec![[0; 8]; MAXIMUM_MONITOR_COUNT] };
     let request_attestations = |cookie| {
-        send_datagram(&source, &DatagramRequest::Attest { tag: TAG, cookie, request: request.clone() })
+        send_datagram(
+            &source,
+            &DatagramRequest::Attest { tag: TAG, cookie, request: request.clone(), tail: None },
+        )
     };
     assert_eq!(request_attestations(Cookie::default()), [DatagramReply::Unavailable { tag: TAG }]);
     let body = encode(&source.relay_attestations(&request));
@@ -214,7 +217,7 @@ fn a_request_for_attestations_names_at_most_7_monitors() {
     let request = RelayRequest { nonce: [1; 16], peers: vec![[0; 8]; MAXIMUM_MONITOR_COUNT + 1] };
     assert_eq!(
         DatagramRequest::decode(
-            &DatagramRequest::Attest { tag: TAG, cookie: Cookie::default(), request }.encode()
+            &DatagramRequest::Attest { tag: TAG, cookie: Cookie::default(), request, tail: None }.encode()
         ),
         None
     );

@@ -106,7 +106,7 @@ fn describe_attestation_exchange() -> Value {
         "hello_with_request": hex::encode(DatagramRequest::Hello { tag, nonce: [1; 16], wait_limit_ms: None, attest: Some(request.clone()) }.encode()),
         "hello_reply": hex::encode(DatagramReply::Hello { tag, status }.encode()),
         "wait_reply": hex::encode(DatagramReply::Wait { tag, ticket: status.ticket }.encode()),
-        "request": hex::encode(DatagramRequest::Attest { tag, cookie, request }.encode()),
+        "request": hex::encode(DatagramRequest::Attest { tag, cookie, request, tail: None }.encode()),
         "monitor_request": hex::encode(DatagramRequest::Attestation { tag, nonce: batch.root() }.encode()),
         "body": hex::encode(encode(&batch.build_attestation_reply(3, [(0, &signed)]))),
         "monitor_reply": hex::encode(DatagramReply::Attestation { tag, signed, cookie }.encode()),

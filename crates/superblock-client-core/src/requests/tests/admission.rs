@@ -96,6 +96,7 @@ fn a_later_call_inherits_a_ticket_only_until_it_is_used() {
     let id = driver.open_gated_request();
     assert_eq!(driver.table.get_due_time(driver.timeouts(), id), Some(to_duration(500)));
     assert!(!driver.table.has_cookie(OTHER_MACHINE));
+    assert!(driver.table.get_machine(MACHINE).accepts_bundles);
     driver.advance_clock(500);
     let chunks = list_chunks(&driver.send_flight(id)[0]);
     driver.receive_reply(&chunks[0]);

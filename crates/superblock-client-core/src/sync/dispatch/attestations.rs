@@ -5,10 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use superblock_verifier::{Endpoint, PeerIndex, RequestId};
 use superblock_wire::{
-    MAXIMUM_MONITOR_COUNT, RelayedAttestations, Request, Response, datagram::Nonce, decode,
+    MAXIMUM_MONITOR_COUNT, RelayedAttestations, Request, Response, UpdateTail, datagram::Nonce, decode,
 };
 
-use super::state::SyncState;
+use super::{prefetch::build_tail_request, state::SyncState};
 use crate::{
     requests::{Carrier, Part, PlainRequest},
     scheduler::{Need, Priority, Scheduler},
@@ -28,6 +28,9 @@ pub(super) struct AttestationFetch {
     asked_machines: BTreeSet<Endpoint>,
     hedge_count: usize,
     has_reply: bool,
+    /// The request that lets its machine add the tail of an update, and that tail.
+    tail_request: Option<(RequestId, Endpoint)>,
+    tail: Option<UpdateTail>,
     /// Whether any reply has had an attestation of the monitor with this index, valid or not.
     is_included: [bool; MAXIMUM_MONITOR_COUNT],
     /// The hello replies and tickets before the last hedge.
@@ -101,15 +104,18 @@ impl AttestationFetch {
             .extract_if(.., |(id, _)| !state.table.entries().contains_key(id))
             .collect::<Vec<_>>()
         {
-            let relayed: Option<RelayedAttestations> = match state.table.take_plain_reply(id) {
-                Some((Carrier::Datagram, body)) => decode(&body).ok(),
+            let reply = match state.table.take_plain_reply(id) {
+                Some((Carrier::Datagram, body)) => RelayedAttestations::decode_with_tail(&body),
                 Some((Carrier::Stream, message)) => match decode(&message) {
-                    Ok(Response::Attestations(relayed)) => Some(relayed),
+                    Ok(Response::Attestations(relayed)) => Some((relayed, None)),
                     _ => None,
                 },
                 None => None,
             };
-            let Some(relayed) = relayed else { continue };
+            let Some((relayed, tail)) = reply else { continue };
+            if self.tail_request.is_some_and(|(own, _)| own == id) {
+                self.tail = tail;
+            }
             state.verifier.add_attestations(nonce, &relayed);
             for (index, _) in relayed.list_attestations().filter(|(index, _)| *index < MAXIMUM_MONITOR_COUNT)
             {
@@ -148,6 +154,10 @@ impl AttestationFetch {
                 false => Duration::MAX,
             };
         !evidence.lacks_attestations() || scheduler.is_due(timeouts, end_time.min(limit.max(latest_time)))
+    }
+
+    pub(super) fn take_tail(&mut self) -> Option<(Endpoint, UpdateTail)> {
+        Some((self.tail_request?.1, self.tail.take()?))
     }
 
     fn is_monitor(&self, state: &SyncState, endpoint: Endpoint) -> bool {
@@ -286,13 +296,18 @@ impl AttestationFetch {
         }
         self.asked_machines.insert(endpoint);
         let request = state.verifier.create_attestation_request();
-        let (nonce, part) = (request.nonce, Some((Default::default(), Part::Attest(request.clone()))));
+        if self.tail_request.is_some() && !self.has_reply {
+            state.table.record_large_chunk_loss();
+        }
+        let tail = build_tail_request(state, endpoint).filter(|_| self.tail_request.is_none());
+        let (nonce, part) = (request.nonce, Some((Default::default(), Part::Attest(request.clone(), tail))));
         let (request, uses_datagrams) = (
             PlainRequest::Data { message: Some(Request::Attest(request)), part },
             state.evidence().policy().uses_datagrams,
         );
         let id = state.table.insert_plain(state.verifier.timeouts_mut(), endpoint, request, uses_datagrams);
         self.requests.push((id, nonce));
+        self.tail_request = self.tail_request.or(tail.map(|_| (id, endpoint)));
         id
     }
 }

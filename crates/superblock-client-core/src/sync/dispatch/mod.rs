@@ -175,7 +175,8 @@ impl Dispatcher {
             return Preparation::NewerList(version, vec![source]);
         }
         state.apply_marks();
-        prefetch::start_prefetch(state, &mut self.scheduler);
+        let tail = self.monitors.as_mut().and_then(|(fetch, _)| fetch.take_tail());
+        prefetch::start_prefetch(state, &mut self.scheduler, tail);
         Preparation::Draw
     }
 

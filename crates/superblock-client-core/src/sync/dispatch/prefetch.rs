@@ -3,21 +3,40 @@
 
 use std::time::Duration;
 
-use superblock_verifier::{RequestId, TipIndex};
-use superblock_wire::message::shorten_hash;
+use superblock_verifier::{Endpoint, Evidence, RequestId, TipIndex};
+use superblock_wire::{UpdateTail, datagram::TailRequest, message::shorten_hash};
 
 use super::{
     state::{Prefetch, SyncState},
     updates::{build_update_part, get_header_limit},
 };
 use crate::{
-    requests::{BUSY_DELAY, Entry, PlainRequest},
+    requests::{BUSY_DELAY, Entry, Part, PlainRequest},
     scheduler::{Need, Priority, Scheduler},
     sync::plan::{Plan, ProofExtent},
 };
 
+fn build_prefetch_part(evidence: &Evidence) -> Part {
+    build_update_part(evidence, evidence.get_stored_height().unwrap_or(0), u16::MAX)
+}
+
+/// Returns what lets `endpoint` fill the packet of its attestations, if the prefetch will be joint.
+pub(super) fn build_tail_request(state: &SyncState, endpoint: Endpoint) -> Option<TailRequest> {
+    let Part::Update { rounded_height, checksum, .. } = build_prefetch_part(state.evidence()) else {
+        return None;
+    };
+    let request =
+        TailRequest { rounded_height, checksum, allows_large_chunk: state.table.allows_large_chunks() };
+    let is_drawn = state.evidence().list_drawn_peers().next().is_some();
+    (state.table.get_machine(endpoint).has_given_ticket() && !is_drawn).then_some(request)
+}
+
 /// Sends the request, if an entry has just answered by datagram. An attested tip is newer than its hello reply, and outlasts a ticket.
-pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
+pub(super) fn start_prefetch(
+    state: &mut SyncState,
+    scheduler: &mut Scheduler,
+    tail: Option<(Endpoint, UpdateTail)>,
+) {
     let evidence = state.verifier.evidence();
     let stored_tip = evidence.stored().map(|stored| shorten_hash(&stored.proof.tip().hash));
     // A hedge for attestations can have made a peer a further entry.
@@ -29,11 +48,14 @@ pub(super) fn start_prefetch(state: &mut SyncState, scheduler: &mut Scheduler) {
         Some((endpoint, attested.into_iter().chain(greeting.tip).max_by_key(|(_, work)| *work)?.0))
     });
     let Some((endpoint, tip)) = hint.filter(|(_, tip)| Some(*tip) != stored_tip) else { return };
-    let part = Some((tip, build_update_part(evidence, evidence.get_stored_height().unwrap_or(0), u16::MAX)));
+    let part = Some((tip, build_prefetch_part(evidence)));
     let request = PlainRequest::Data { message: None, part };
     let id = state.table.insert_plain(state.verifier.timeouts_mut(), endpoint, request, true);
     // A node with a queue relays slowly, so a new block would often waste an update that preceded the claims.
-    state.table.joint_request = state.table.get_machine(endpoint).has_given_ticket().then_some(id);
+    if state.table.get_machine(endpoint).has_given_ticket() {
+        let tail = tail.filter(|(source, tail)| (*source, tail.tip) == (endpoint, tip));
+        state.table.mark_joint_request(id, tail.map(|(_, tail)| tail.chunk));
+    }
     state.prefetch = Some(Prefetch { id, endpoint, tip });
     scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
 }

@@ -105,7 +105,7 @@ impl Protocol for Verifier {
         match part {
             Part::Update { header_limit, .. } => self.add_update(id, body, *header_limit),
             Part::Relay(_) => decode(body).map(|relayed| self.add_relayed_claims(id, &relayed)).is_ok(),
-            Part::Attest(_) | Part::Complaint(_) => false,
+            Part::Attest(..) | Part::Complaint(_) => false,
             Part::Query(request) => self.add_body(id, request, body),
         }
     }

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use superblock_responder::TipSource;
 use superblock_wire::{
     Claim, ClaimDetails, RelayedAttestations, Response,
-    datagram::{CHUNK_LENGTH, SignedClaim, Subject},
+    datagram::{CHUNK_LENGTH, LARGE_CHUNK_LENGTH, SignedClaim, Subject, TailRequest},
     encode,
     message::{ShortHash, shorten_hash},
     relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayedClaims, shorten_key},
@@ -95,6 +95,15 @@ impl Answer {
             }
             Subject::Attestation => encode(&self.build_attestations()),
         }
+    }
+
+    /// Returns the attestations with the tail of their tip's update, if they agree and `server` serves that tip.
+    pub(super) fn encode_with_tail(&self, server: &Arc<Server>, request: TailRequest) -> Option<Vec<u8>> {
+        let (relayed, source) = (self.build_attestations(), NodeSource::load(server));
+        let update =
+            source.fetch_update(relayed.find_common_tip()?, request.rounded_height, request.checksum)?;
+        let byte_limit = if request.allows_large_chunk { LARGE_CHUNK_LENGTH } else { CHUNK_LENGTH };
+        relayed.encode_with_tail(&update, byte_limit as usize)
     }
 
     pub(super) fn build_response(&self) -> Response {

@@ -153,13 +153,22 @@ impl Server {
 
 impl Recipient {
     /// Either way, the reply is built and sent in a job of `source`.
-    fn deliver_answer(self, server: &Server, source: IpAddr, answer: Answer) {
+    fn deliver_answer(self, server: &Arc<Server>, source: IpAddr, answer: Answer) {
         match self {
             Self::Datagram(tag, mut path) => {
-                if let Some(update) = &mut path.joint_update {
-                    update.tip = answer.find_served_tip(server).unwrap_or(update.tip);
+                if let Some(update) = &mut path.joint_update
+                    && let Some(tip) = answer.find_served_tip(server).filter(|tip| *tip != update.tip)
+                {
+                    (update.tip, update.tail_length) = (tip, 0);
                 }
-                let build_body = Box::new(move || answer.encode_body(path.is_unverified));
+                // The scheduler belongs to the server.
+                let tail = path.tail_request.map(|request| (Arc::downgrade(server), request));
+                let is_for_hello = path.is_unverified;
+                let build_body = Box::new(move || {
+                    let body = tail
+                        .and_then(|(server, request)| answer.encode_with_tail(&server.upgrade()?, request));
+                    body.unwrap_or_else(|| answer.encode_body(is_for_hello))
+                });
                 server.scheduler.queue_reply(source, DeferredReply { tag, path, build_body });
             }
             Self::Connection(sender) => drop(sender.send(answer)),

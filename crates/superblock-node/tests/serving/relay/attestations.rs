@@ -2,7 +2,10 @@
 
 use futures_util::future::join_all;
 use superblock_wire::{
-    MAXIMUM_MONITOR_COUNT, RelayedAttestations, Request, Response, Roles, datagram::DatagramReply,
+    MAXIMUM_MONITOR_COUNT, RelayedAttestations, Request, Response, Roles,
+    datagram::{CHUNK_LENGTH, DatagramReply, LARGE_CHUNK_LENGTH, TailRequest},
+    encode,
+    message::shorten_hash,
 };
 
 use super::*;
@@ -55,8 +58,9 @@ async fn fetch_attestations(relay: &Fixture, monitors: &[&PeerAddress]) -> Vec<u
     let reply = DatagramReply::decode(&client.receive_datagram().await);
     let Some(DatagramReply::Hello { status, .. }) = reply else { panic!("{reply:?}") };
     let cookie = status.ticket.cookie;
-    let body =
-        client.request_body(DatagramRequest::Attest { tag: TAG, cookie, request: request.clone() }).await;
+    let body = client
+        .request_body(DatagramRequest::Attest { tag: TAG, cookie, request: request.clone(), tail: None })
+        .await;
     verify_attestations(relay, monitors, &request, &decode(&body.unwrap()).unwrap())
 }
 
@@ -125,4 +129,33 @@ async fn a_batch_does_not_wait_for_an_unresponsive_monitor() {
     set_roles(&[&monitor], &named, &[]).await;
     assert!(fetch_attestations(&relay, &named).await.is_empty());
     wait_until(async || fetch_attestations(&relay, &named).await == [0]).await;
+}
+
+#[tokio::test]
+async fn attestations_that_agree_fill_one_packet_with_the_tail_of_their_update() {
+    let [relay, monitor] = [(); 2].map(|()| Fixture::start(create_relay_limits()));
+    let named = [&monitor.address; 3];
+    set_roles(&[&relay, &monitor], &named[..1], &[]).await;
+    let (client, request, snapshot) =
+        (Client::connect(&relay).await, create_request(&named), relay.node.load_snapshot());
+    let (_, cookie, _) = client.request_claim(None).await;
+    let update = encode(&superblock_proof::Update::build(snapshot.prover(), 0).unwrap());
+    for (allows_large_chunk, expected_length) in [(false, CHUNK_LENGTH), (true, LARGE_CHUNK_LENGTH)] {
+        let tail = Some(TailRequest { rounded_height: 0, checksum: None, allows_large_chunk });
+        client
+            .socket
+            .send(&DatagramRequest::Attest { tag: TAG, cookie, request: request.clone(), tail }.encode())
+            .await
+            .unwrap();
+        let reply = DatagramReply::decode(&client.receive_datagram().await);
+        let Some(DatagramReply::Data { tag: TAG, chunk }) = reply else { panic!("{reply:?}") };
+        assert_eq!([chunk.body_length, chunk.bytes.len() as u32], [expected_length; 2]);
+        let (relayed, Some(tail)) = RelayedAttestations::decode_with_tail(&chunk.bytes).unwrap() else {
+            panic!("no tail")
+        };
+        assert_eq!(verify_attestations(&relay, &named, &request, &relayed), [0, 1, 2]);
+        assert_eq!(tail.tip, shorten_hash(&snapshot.tip().hash));
+        assert_eq!(tail.chunk.bytes, update[tail.chunk.offset as usize..]);
+        assert!(tail.chunk.bytes.len() > expected_length as usize - 400, "{} bytes", tail.chunk.bytes.len());
+    }
 }

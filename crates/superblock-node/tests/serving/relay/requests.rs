@@ -11,6 +11,7 @@ use superblock_wire::{
         split_replies,
     },
     encode,
+    message::shorten_hash,
     relay::{MAXIMUM_RELAY_BATCH_LENGTH, MAXIMUM_RELAYED_PEERS},
 };
 
@@ -141,14 +142,16 @@ async fn a_joint_bundle_gets_the_update_of_the_claimed_tip_and_then_the_claims_i
     let (claim, cookie, _) = client.request_claim(None).await;
     let (snapshot, relay_tag) = (relay.node.load_snapshot(), Tag { request: 1, ..TAG });
     let mut packed_count = 0;
-    for rounded_height in (0..claim.tip.header.height).step_by(256) {
+    let tips = [([0; 20], 0), (shorten_hash(&claim.tip.compute_hash()), 500)];
+    let heights = (0..claim.tip.header.height).step_by(256);
+    for (rounded_height, (tip, omitted_length)) in heights.flat_map(|height| tips.map(|tip| (height, tip))) {
         let range = ByteRange { rounded_height, offset: 0, length: LARGE_CHUNKS_LENGTH };
         let mut packet = extend_bundle(
-            &DatagramRequest::Data { tag: TAG, tip: [0; 20], range, cookie, checksum: None }.encode(),
+            &DatagramRequest::Data { tag: TAG, tip, range, cookie, checksum: None }.encode(),
             &DatagramRequest::Relay { tag: relay_tag, cookie, request: request.clone() }.encode(),
         )
         .unwrap();
-        mark_joint_bundle(&mut packet);
+        mark_joint_bundle(&mut packet, 500);
         client.socket.send(&packet).await.unwrap();
         let (mut update, mut claims) = (Vec::new(), None);
         while claims.is_none() {
@@ -161,7 +164,8 @@ async fn a_joint_bundle_gets_the_update_of_the_claimed_tip_and_then_the_claims_i
                 packed_count += index;
             }
         }
-        assert_eq!(update, encode(&Update::build(snapshot.prover(), rounded_height).unwrap()));
+        let expected = encode(&Update::build(snapshot.prover(), rounded_height).unwrap());
+        assert_eq!(update, expected[..expected.len() - omitted_length]);
         assert_eq!(verify_reply(&relay, &[&relay.address], &request, &claims.unwrap()), [Some(claim)]);
     }
     assert!(packed_count > 0);
