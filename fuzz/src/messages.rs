@@ -11,7 +11,7 @@ use superblock_wire::{
     KeyPair, Request, Response,
     datagram::{
         AMPLIFICATION_LIMIT, DatagramReply, DatagramRequest, LARGE_DATAGRAM_SIZE, MAXIMUM_BUNDLE_LENGTH,
-        extend_bundle, split_bundle,
+        extend_bundle, find_joint_tail_length, split_bundle, split_replies,
     },
     decode, encode,
 };
@@ -69,6 +69,8 @@ pub(crate) fn respond_to_datagram(source: &dyn TipSource, datagram: &[u8]) -> Ve
 
 /// Sends `bytes` to a node as a request, and to a client as a reply.
 pub fn check_datagram(bytes: &[u8]) {
+    assert_eq!(Vec::from_iter(split_replies(bytes)).concat(), bytes);
+    assert!(find_joint_tail_length(bytes).is_none() || split_bundle(bytes).count() == 2);
     let requests = Vec::from_iter(split_bundle(bytes));
     if let [first, others @ ..] = &requests[..]
         && !others.is_empty()

@@ -42,7 +42,13 @@ pub(crate) fn create_complaint(batch_length: Option<usize>) -> Complaint {
 
 /// Only the signed attestation verifies, and only for a nonce of its batch.
 pub fn check_attestations(bytes: &[u8]) {
-    let Some(reply) = decode_checked::<RelayedAttestations>(bytes) else { return };
+    let Some((reply, tail)) = RelayedAttestations::decode_with_tail(bytes) else { return };
+    assert!(
+        decode_checked::<RelayedAttestations>(bytes).is_none_or(|plain| plain == reply && tail.is_none())
+    );
+    if let Some(chunk) = tail.map(|tail| tail.chunk) {
+        assert_eq!(chunk.offset as usize + chunk.bytes.len(), chunk.body_length as usize);
+    }
     assert!(reply.list_attestations().count() <= MAXIMUM_MONITOR_COUNT);
     let (genesis, key, signing_key) =
         (CONSENSUS.genesis().hash, KEY_PAIR.public_key(), KEY_PAIR.signing_key());

@@ -88,6 +88,8 @@ fn add_datagram_seeds(add_seed: AddSeed) {
     for batch_length in [1, 5, 1024] {
         add_seed("relayed_claims", &encode(&create_relayed_claims(batch_length)));
         add_seed("attestations", &encode(&create_relayed_attestations(batch_length)));
+        let with_tail = create_relayed_attestations(batch_length).encode_with_tail(&[7; 2000], 800);
+        add_seed("attestations", &with_tail.expect("the attestations leave room"));
         add_seed("complaint", &encode(&create_complaint(Some(batch_length))));
     }
     add_seed("complaint", &encode(&create_complaint(None)));
@@ -111,7 +113,12 @@ fn add_datagram_seeds(add_seed: AddSeed) {
                 let tip = shorten_hash(&HONEST.tip().hash);
                 let request = Request::Ancestry { stored_height: 20 };
                 requests.push(DatagramRequest::Relay { tag, cookie, request: create_relay_request() });
-                requests.push(DatagramRequest::Attest { tag, cookie, request: create_relay_request(), tail: None });
+                requests.push(DatagramRequest::Attest {
+                    tag,
+                    cookie,
+                    request: create_relay_request(),
+                    tail: None,
+                });
                 requests.push(DatagramRequest::Data { tag, tip, range, cookie, checksum: Some([1, 2]) });
                 requests.push(DatagramRequest::Query { tag, tip, cookie, offset: 1, length: 2000, request });
             }

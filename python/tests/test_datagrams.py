@@ -12,10 +12,12 @@ from nacl.signing import SigningKey, VerifyKey
 from superblock_verifier.consensus import ZERO, InvalidProofError
 from superblock_verifier.datagram import (
     derive_signing_key,
+    read_claim,
     verify_claim_reply,
     verify_load_reports,
     verify_relayed_claims,
 )
+from superblock_verifier.encoding import Reader
 
 VECTORS = json.loads((Path(__file__).parents[2] / "crates/superblock-wire/tests/vectors.json").read_text())
 GENESIS_HASH, KEY, SIGNING_KEY = (bytes.fromhex(VECTORS[name]) for name in ("genesis_hash", "key", "signing_key"))
@@ -102,3 +104,44 @@ def test_load_reports_verify_only_unchanged_and_current() -> None:
     for index in range(len(VECTORS["attestations"]["hello_reply"]) // 2, len(reply)):
         changed = reply[:index] + bytes([reply[index] ^ 1]) + reply[index + 1 :]
         assert len(verify_load_reports(signing_keys, signing_time, changed)) == 1
+
+
+def read_chunk(reader: Reader) -> tuple[int, int, bytes]:
+    body_length, offset = (int.from_bytes(reader.read_bytes(4)) for _ in range(2))
+    return body_length, offset, reader.read_bytes(reader.read_varint(64))
+
+
+def read_attestation(reader: Reader, shared_claim: bytes = b"") -> tuple[bytes, bytes, bytes]:
+    """Returns the position, the Claim with its Details, and the other fields."""
+    position, start = reader.read_bytes(1), reader.offset
+    if not shared_claim:
+        read_claim(reader)
+    claim, start = shared_claim or reader.get_bytes_since(start), reader.offset
+    for _ in range(2):
+        reader.read_bytes(8 * reader.read_varint(64))
+    reader.read_bytes(8 + 64)
+    return position, claim, reader.get_bytes_since(start)
+
+
+def test_joint_exchange_has_the_attestations_the_whole_update_and_the_claims() -> None:
+    vector = VECTORS["joint"]
+    assert bytes.fromhex(vector["attest_request"]).endswith(bytes([1, 0x80, 4, 1, 8, 9, 0, 4]))
+    plain, short = (Reader(bytes.fromhex(vector[name])) for name in ("body", "body_with_tail"))
+    for reader in (plain, short):
+        reader.read_varint(16)
+        reader.read_bytes(16 * reader.read_varint(64))
+    expected = [read_attestation(plain) for _ in range(plain.read_varint(64))]
+    (first,) = (read_attestation(short) for _ in range(short.read_varint(64)))
+    assert [first, *(read_attestation(short, first[1]) for _ in range(short.read_varint(64)))] == expected
+    tail = read_chunk(short)[2]
+    short.check_end()
+    assert bytes.fromhex(vector["bundle"]).endswith(b"\1" + len(tail).to_bytes(2))
+    bodies = {2: b"", 3: b""}
+    for packet in map(bytes.fromhex, vector["packets"]):
+        reader = Reader(packet)
+        while reader.offset < len(packet):
+            header, (_, offset, data) = reader.read_bytes(9), read_chunk(reader)
+            assert (header[0], offset) == (0x92, len(bodies[header[-1]]))
+            bodies[header[-1]] += data
+    assert len(vector["packets"]) == 2
+    assert (bodies[2] + tail, bodies[3]) == (bytes(index % 256 for index in range(2400)), bytes([7] * 100))

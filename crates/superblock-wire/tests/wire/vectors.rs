@@ -3,9 +3,9 @@
 use std::{fs, path::Path, time::Duration};
 
 use serde_json::{Value, json};
-use superblock_responder::{DatagramResponder, TipSource};
+use superblock_responder::{DatagramResponder, TipSource, split_body, split_body_without_tail};
 use superblock_wire::{
-    KeyRotation, PeerAddress, PeerList, Roles, SignedPeerList,
+    KeyRotation, PeerAddress, PeerList, RelayedAttestations, Roles, SignedPeerList,
     datagram::*,
     encode, mark_nonce,
     relay::{RelayRequest, shorten_key},
@@ -113,6 +113,38 @@ fn describe_attestation_exchange() -> Value {
     })
 }
 
+/// The update is the bytes 0 to 255 in turn, 2,400 in all, and the claims are 100 bytes of 7.
+fn describe_joint_exchange() -> Value {
+    let (batch, tag, cookie) = (create_batch(5), Tag { session: 1, request: 2 }, Cookie::default());
+    let (update, relay_tag) = (Vec::from_iter((0..2400).map(|index| index as u8)), Tag { request: 3, ..tag });
+    let request = RelayRequest { nonce: create_nonce(3), peers: vec![[1; 8], [2; 8]] };
+    let signed = [0, 1].map(|count| sign_attestation(create_attestation(&*PROVER, count, 2), batch.root()));
+    let relayed = batch.build_attestation_reply(3, signed.iter().enumerate());
+    let body = relayed.encode_with_tail(&update, CHUNK_LENGTH as usize).unwrap();
+    let tail_length =
+        RelayedAttestations::decode_with_tail(&body).unwrap().1.unwrap().chunk.bytes.len() as u16;
+    let (range, checksum) =
+        (ByteRange { rounded_height: 512, offset: 0, length: LARGE_CHUNKS_LENGTH }, Some([8, 9]));
+    let tail = Some(TailRequest { rounded_height: 512, checksum, allows_large_chunk: false });
+    let attest = DatagramRequest::Attest { tag, cookie, request: request.clone(), tail };
+    let data = DatagramRequest::Data { tag, tip: [2; 20], range, cookie, checksum }.encode();
+    let mut bundle =
+        extend_bundle(&data, &DatagramRequest::Relay { tag: relay_tag, cookie, request }.encode()).unwrap();
+    mark_joint_bundle(&mut bundle, tail_length);
+    let replies = split_body_without_tail(tag, &update, 0, range.length, tail_length);
+    let mut replies = replies.fold(Vec::new(), |bytes, reply| reply.append_to(bytes));
+    assert!(
+        split_body(relay_tag, &[7; 100], 0, 100).all(|claims| pack_reply(&mut replies, &claims.encode()))
+    );
+    json!({
+        "attest_request": hex::encode(attest.encode_with_flags(RequestFlags { accepts_wait: true, ..Default::default() })),
+        "body": hex::encode(encode(&relayed)),
+        "body_with_tail": hex::encode(body),
+        "bundle": hex::encode(bundle),
+        "packets": Vec::from_iter(replies.chunks(get_segment_size(&replies)).map(hex::encode)),
+    })
+}
+
 /// The first claim came directly and has known tips, and the second was relayed.
 fn describe_complaints() -> [Value; 2] {
     [create_direct_complaint(create_seed(3)), create_relayed_complaint(create_seed(2), 5)].map(|complaint| {
@@ -153,6 +185,7 @@ fn build_vectors() -> Value {
         "known_tips": describe_known_tips(),
         "relayed_claims": ([1, 5, 1024].map(describe_relay_exchange)),
         "attestations": describe_attestation_exchange(),
+        "joint": describe_joint_exchange(),
         "complaints": describe_complaints(),
         "peer_list_with_roles": format_list(list_with_roles),
         "named_peer_list": format_list(named_list),
