@@ -66,7 +66,7 @@ def test_tip_below_an_undrawn_entrys_is_reported(monitored_run: RecordedRun) -> 
 def test_claim_does_not_excuse_a_distant_hello(monitored_run: RecordedRun, monkeypatch: pytest.MonkeyPatch) -> None:
     """Each node claims the adopted tip, and states its real one in a hello."""
     recording, list_states = Recording(*monitored_run), Evidence.list_states
-    claim = recording.fetch_old_tip() | {"is_ready": True}
+    claim = recording.fetch_old_tip() | {"is_ready": True, "message": "tip_changed", "time": 0}
     monkeypatch.setattr(answers, "list_delivered_tips", lambda _: [(0, claim)])
     monkeypatch.setattr(Evidence, "list_states", lambda *arguments: [*list_states(*arguments), claim])
     for call in recording.list_records(type="monitored_call"):
