@@ -109,6 +109,18 @@ The answers of such a batch are spread over its interval. Together they would ta
 
 On that cluster, the joint bundle, packed claims and longer batches together gave 13.3 packets. Of those, the update and the claims were 6.1, and the nodes' own traffic 0.3. That run had neither the tail nor the fix of the retries, which were 35% of its phones.
 
+On one machine, `scripts/measure-overload EXECUTABLE overload monitors no-payments --quick --packet-cost 200 --capacity 150 --factor 3` counts the phones' packets, with second hellos and waits.
+Its history had 400,000 blocks, and updates of about 7,200 bytes. Other work shared the cores, so these runs compare poorly: in the worse ones the tunnel dropped packets at the onset.
+
+| nodes and wallets | packets from and to phones, for each sync | dropped |
+|---|---|---|
+| before | 7.0 and 11.1 | 1.0 |
+| joint bundle, packed claims and longer batches | 3.8 and 8.9 | 0.1 |
+| with the tail, three runs | 3.5 and 8.2; 6.1 and 10.3; 11.1 and 14.0 | 0; 1.6; 5.3 |
+| nodes of 0.5.0 and new wallets; the reverse | 8.1 and 13.0; 9.8 and 13.3 | 4.4; 3.2 |
+
+The joint bundle, packed claims and longer batches were not measured apart.
+
 **What failed.** The load's observer attributed a joint answer to the requested tip, and reported 34 false violations of `single_chain_proof` in one run. It now records it for the claimed tip that it ends in, and any other for the requested one.
 
 | not built | calculated gain | why not |

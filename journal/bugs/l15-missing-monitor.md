@@ -19,4 +19,6 @@ A first version repeated the request as an ordinary hedge, and took 1.5 s instea
 
 **Cost.** A wallet with no route to a live monitor asks three relays instead of eight. If all three hide that monitor, and another monitor withholds the same mark, it can draw a staller.
 
+**Open.** The same report says that a dead replica costs each new phone that draws it 4.7 s. That is its window, and is unchanged.
+
 **Tests.** `a_dead_monitor_and_a_disputed_mark_leave_the_download_at_the_entries_and_add_few_bytes`, the same `..._at_a_busy_entry`, and `hostile_listed_entries_cannot_hide_the_monitor_that_completes_a_mark`.

@@ -9,4 +9,6 @@ Found by comparing `scenarios/reorg-burst.toml` with 0.5.0: the p99 went from 1.
 **Fix.** A claim names its three parents. If a stated tip is within three blocks' work of the expected winner and is none of them, the entry is asked together with the download.
 A tip that is further behind may be an ancestor, as after a queue, and still waits for the proof.
 
+**Result.** With 20,000 blocks and a fifth of the load, one run each: the p99 fell from 2.41 s to 1.81 s, and none of 135 such phones took four round trips.
+
 **Test.** `a_reorg_after_the_entrys_hello_reply_costs_one_round_trip`.
