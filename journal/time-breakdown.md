@@ -193,3 +193,9 @@ Each run lasts 10 s, with a timeout of 10 s. A cell has the p99 in seconds, and 
    Marks end it only if they come before the other peers fail. Trusting the monitors' floor in place of the window under load would end it, but changes promise 2.
 2. **Provers are 26 to 31% idle.** The gate books low, because overbooking collapsed the network. That slack is about half of the gap to the limit.
 3. **Phones do not move to a shorter queue,** which is the other half. Later hellos cost more than they gained.
+
+## The calendar and the tail
+
+**Questions for separate machines.** One machine has no provers of different speeds, and in its model a hello costs as much as any packet. At the real size:
+how much of the provers' idle time does a fuller calendar remove, does a choice at the first hello end the tail, and does a pause, a restart or a new list behind 32 entries overload another machine?
+The smallest cluster for that has 20 provers, 3 monitors, and the 56 generators of four cores that 50,000 syncs a second need.
