@@ -2,7 +2,8 @@
 //!
 //! One hello goes to a random machine, and further ones only after silence. A long wait is the word of one machine, so up
 //! to two more are asked for a shorter one during it. A call refuses only if several machines have said so. The entry saves
-//! those hellos if it passes on the signed load reports of these machines, its *witnesses*.
+//! those hellos if it passes on the signed load reports of these machines, its *witnesses*. What they have
+//! confirmed also covers a further wait, because checking each would take the time that an overbooked network lacks.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -24,8 +25,12 @@ use crate::{
 const FAST_SEARCH_COUNT: usize = 4;
 /// The waits above which a second and a third machine are asked. With 7 hostile entries of 24, all three are hostile in 1.7% of the calls.
 const SECOND_HELLO_WAITS: [Duration; 2] = [Duration::from_millis(900), Duration::from_millis(1800)];
-/// A witness confirms three times its wait, and this much more. At the start of a surge, a queue grows by seconds after its report.
+/// A witness confirms this multiple of its wait, and [`REPORT_LAG`] more.
+const REPORT_FACTOR: u32 = 3;
+/// At the start of a surge, a queue grows by seconds after its report.
 const REPORT_LAG: Duration = Duration::from_secs(8);
+/// After a longer further wait that is confirmed, one machine is asked whether it has room.
+const UNCHECKED_WAIT: Duration = Duration::from_secs(6);
 /// The tickets that show an overload. All four are from hostile entries in 0.3% of the calls.
 const REFUSAL_TICKET_COUNT: usize = 4;
 /// Silence may be an overload. By the number of unanswered hedges, the time that a hello gets beyond a retransmission timeout.
@@ -69,6 +74,8 @@ pub(crate) struct EntrySearch {
     greeting_count: usize,
     /// The witnesses that have confirmed a wait beyond the deadline.
     witness_count: usize,
+    /// The shortest wait among the load reports that have replaced a hello.
+    shortest_report: Duration,
     /// Those of the peers.
     signing_keys: Vec<Option<SigningKey>>,
     /// The Unix time at the driver's time zero. Without it, no load report counts.
@@ -94,6 +101,7 @@ impl EntrySearch {
             hedge_count: 0,
             greeting_count: 0,
             witness_count: 0,
+            shortest_report: Duration::MAX,
             signing_keys: list.peers.iter().map(|peer| peer.signing_key).collect(),
             start_unix_time,
             jitter: 1.0,
@@ -188,22 +196,26 @@ impl EntrySearch {
         scheduler.wake_at(timeouts.clock().now() + (due_time - now));
         let ticket_count =
             table.machines().values().filter(|machine| machine.get_due_time(now).is_some()).count();
+        let is_confirmed = table.is_wait_confirmed(due_time);
         if std::mem::replace(&mut self.due_time, due_time) <= now {
-            self.second_hello_count = self.second_hello_count.min(SECOND_HELLO_WAITS.len() - 1);
+            self.second_hello_count = match is_confirmed {
+                true => SECOND_HELLO_WAITS.len() - usize::from(due_time - now > UNCHECKED_WAIT),
+                false => self.second_hello_count.min(SECOND_HELLO_WAITS.len() - 1),
+            };
             self.cancel_hellos(requester);
         }
         let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
-        let minimum_wait = (due_time - now).saturating_sub(REPORT_LAG) / 3;
-        if due_time > latest_time {
+        let minimum_wait = (due_time - now).saturating_sub(REPORT_LAG) / REPORT_FACTOR;
+        if due_time > latest_time && !is_confirmed {
             let minimum_wait = minimum_wait.max(latest_time.saturating_sub(now) / 4 * 3);
             while self.skip_witness(requester.split_mut().0, now, minimum_wait) {
                 self.witness_count += 1;
             }
             // Silence is no evidence of an overload, so these hellos have no limit and are hedged.
             let count = ticket_count + self.witness_count;
-            let is_confirmed =
+            let is_overloaded =
                 count >= REFUSAL_TICKET_COUNT || (count >= 2 && self.hello_ids.len() >= REFUSAL_TICKET_COUNT);
-            if !is_confirmed && self.send_hellos(requester, scheduler, deadline, None) {
+            if !is_overloaded && self.send_hellos(requester, scheduler, deadline, None) {
                 return Admission::Pending;
             }
         } else {
@@ -232,6 +244,11 @@ impl EntrySearch {
         }
         if due_time - queued_at > SECOND_HELLO_WAITS[1] {
             table.budget().bucket.record_overload(table.budget().start_time + now);
+            if !is_confirmed {
+                // A machine that has ignored a further hello has half of this wait.
+                let wait = self.shortest_report.min((due_time - queued_at) / 2);
+                table.confirm_wait(due_time, due_time.max(queued_at + REPORT_FACTOR * wait + REPORT_LAG));
+            }
         }
         self.cancel_hellos(requester);
         if due_time > latest_time {
@@ -254,7 +271,10 @@ impl EntrySearch {
             report
                 .verify(self.signing_keys.get(witness.peer)?.as_ref()?, self.start_unix_time? + now.as_secs())
         });
-        wait.filter(|wait| *wait >= minimum_wait).inspect(|_| self.order.record_choice(witness)).is_some()
+        let Some(wait) = wait.filter(|wait| *wait >= minimum_wait) else { return false };
+        self.order.record_choice(witness);
+        self.shortest_report = self.shortest_report.min(wait);
+        true
     }
 
     fn list_unasked_machines(&self, table: &RequestTable, count: usize) -> Vec<Endpoint> {

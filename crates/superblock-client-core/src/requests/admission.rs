@@ -32,6 +32,16 @@ struct TimedCookie {
     expiry_time: Duration,
     /// Whether it came with a wait, and the machine has answered no request with it yet.
     is_unused_ticket: bool,
+    /// The latest due time that other machines have confirmed, also for a further wait.
+    confirmed_time: Duration,
+}
+
+impl TimedCookie {
+    fn map_times(self, convert_time: impl Fn(Duration) -> Duration) -> Self {
+        let [due_time, expiry_time, confirmed_time] =
+            [self.due_time, self.expiry_time, self.confirmed_time].map(convert_time);
+        Self { due_time, expiry_time, confirmed_time, ..self }
+    }
 }
 
 /// The admissions that busy nodes have given to one client, by key and replica. Its clones share them.
@@ -123,8 +133,14 @@ impl Machine {
     pub(super) fn add_claim_cookie(&mut self, cookie: Cookie, now: Duration) -> bool {
         let is_first = self.cookie.is_none();
         if is_first || self.greeting.is_none() {
-            let expiry_time = now + COOKIE_LIFETIME;
-            self.cookie = Some(TimedCookie { cookie, due_time: now, expiry_time, is_unused_ticket: false });
+            let (expiry_time, confirmed_time) = (now + COOKIE_LIFETIME, Duration::ZERO);
+            self.cookie = Some(TimedCookie {
+                cookie,
+                due_time: now,
+                expiry_time,
+                is_unused_ticket: false,
+                confirmed_time,
+            });
         }
         is_first
     }
@@ -154,10 +170,8 @@ impl RequestTable {
             else {
                 continue;
             };
-            let (due_time, expiry_time) =
-                (own.due_time.saturating_sub(start_time), own.expiry_time - start_time);
             let machine = Machine {
-                cookie: Some(TimedCookie { due_time, expiry_time, ..*own }),
+                cookie: Some(own.map_times(|time| time.saturating_sub(start_time))),
                 is_inherited: true,
                 queued_at: own.is_unused_ticket.then_some(Duration::ZERO),
                 greeting: Some(Greeting::default()),
@@ -172,9 +186,7 @@ impl RequestTable {
     /// Passes the cookie of `endpoint` on to later state machines.
     fn share_cookie(&self, endpoint: Endpoint) {
         if let Some((own, (key, _))) = self.machines[&endpoint].cookie.zip(self.keys.get(endpoint.peer)) {
-            let [due_time, expiry_time] =
-                [own.due_time, own.expiry_time].map(|time| self.budget.start_time.saturating_add(time));
-            let shared = TimedCookie { due_time, expiry_time, ..own };
+            let shared = own.map_times(|time| self.budget.start_time.saturating_add(time));
             self.budget.tickets.lock_cookies().insert((*key, endpoint.replica), shared);
         }
     }
@@ -187,6 +199,29 @@ impl RequestTable {
     pub(crate) fn take_load_report(&mut self, peer: usize) -> Option<LoadReport> {
         let id = self.get_witness_id(peer);
         self.load_reports.extract_if(.., |report| report.witness == id).last()
+    }
+
+    /// Records that the ticket with `due_time` may be deferred until `confirmed_time` without a further check.
+    pub(crate) fn confirm_wait(&mut self, due_time: Duration, confirmed_time: Duration) {
+        let mut cookies = self
+            .machines
+            .iter_mut()
+            .filter_map(|(endpoint, machine)| Some((*endpoint, machine.cookie.as_mut()?)));
+        if let Some((endpoint, own)) = cookies.find(|(_, own)| own.due_time == due_time) {
+            own.confirmed_time = confirmed_time;
+            drop(cookies);
+            self.share_cookie(endpoint);
+        }
+    }
+
+    /// Returns whether the ticket with `due_time` needs no check. An overload may have ended since an earlier call's ticket.
+    pub(crate) fn is_wait_confirmed(&self, due_time: Duration) -> bool {
+        let mut cookies = self
+            .machines
+            .values()
+            .filter(|machine| !machine.is_inherited)
+            .filter_map(|machine| machine.cookie);
+        cookies.any(|own| own.due_time == due_time && due_time <= own.confirmed_time)
     }
 
     /// Returns whether a machine that answers datagrams has made the call wait.
@@ -226,7 +261,7 @@ impl RequestTable {
     }
 
     /// Holds the requests to `endpoint` that need admission until `ticket` is due, and discards the time that they have counted.
-    pub(super) fn record_ticket(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint, ticket: Ticket) {
+    pub(crate) fn record_ticket(&mut self, timeouts: &mut Timeouts, endpoint: Endpoint, ticket: Ticket) {
         let (machine, now) = (self.machines.entry(endpoint).or_default(), timeouts.clock().elapsed());
         machine.wait_count += u32::from(machine.get_due_time(now).is_none());
         let minimum_wait = match machine.wait_count.checked_sub(2) {
@@ -235,8 +270,14 @@ impl RequestTable {
         };
         let due_time = now + ticket.get_wait().clamp(minimum_wait, MAXIMUM_WAIT);
         let expiry_time = due_time + TICKET_LIFETIME;
-        machine.cookie =
-            Some(TimedCookie { cookie: ticket.cookie, due_time, expiry_time, is_unused_ticket: true });
+        let confirmed_time = machine.cookie.map_or(Duration::ZERO, |own| own.confirmed_time);
+        machine.cookie = Some(TimedCookie {
+            cookie: ticket.cookie,
+            due_time,
+            expiry_time,
+            is_unused_ticket: true,
+            confirmed_time,
+        });
         machine.queued_at.get_or_insert(now);
         machine.greeting.get_or_insert_default().tip = None;
         (machine.is_busy, machine.is_inherited, machine.accepts_bundles) = (true, false, true);

@@ -305,6 +305,53 @@ fn load_reports_replace_all_further_hellos() {
     }
 }
 
+/// Lets `entry` defer its due ticket by `wait_ms`. Returns the state 2 s later, and whether each new hello has a limit.
+fn defer_ticket(driver: &mut Driver, entry: Endpoint, wait_ms: u32) -> (Admission, Vec<bool>) {
+    let ticket = build_status(wait_ms).ticket;
+    driver.client.table.record_ticket(&mut driver.client.protocol.0, entry, ticket);
+    driver.actions.clear();
+    let admission = driver.seek_entry(2000);
+    let has_limit =
+        |(_, _, request)| matches!(request, DatagramRequest::Hello { wait_limit_ms: Some(_), .. });
+    (admission, driver.list_datagrams().into_iter().map(has_limit).collect())
+}
+
+#[test]
+fn a_further_wait_that_the_witnesses_have_confirmed_costs_at_most_one_hello_with_a_limit() {
+    let due_time = |wait_ms: u64| Duration::from_millis(30_100 + wait_ms);
+    for (report_seconds, wait_ms, expected) in [
+        (30, 5000, (Admission::Queued { due_time: due_time(5000) }, vec![])),
+        (30, 10_000, (Admission::Queued { due_time: due_time(10_000) }, vec![true])),
+        (30, 20_000, (Admission::Overloaded { due_time: due_time(20_000) }, vec![true])),
+        (30, 30_000, (Admission::Pending, vec![false, false])),
+        (8, 5000, (Admission::Queued { due_time: due_time(5000) }, vec![true])),
+    ] {
+        let mut driver = Driver::new(TrafficBudget::default());
+        driver.seek_entry(100);
+        let entry = driver.answer_hello_with_reports(30_000, |index, keys| {
+            sign_report(keys, report_seconds).filter(|_| index < 2)
+        });
+        driver.seek_entry(30_000);
+        assert_eq!(defer_ticket(&mut driver, entry, wait_ms), expected, "{report_seconds} s, {wait_ms} ms");
+    }
+}
+
+#[test]
+fn a_retry_keeps_the_confirmation_only_for_a_further_wait() {
+    let tickets = Tickets::default();
+    let mut driver = Driver::new(TrafficBudget::new(tickets.clone()));
+    driver.seek_entry(100);
+    let entry = driver.answer_hello_with_reports(50_000, |_, keys| sign_report(keys, 50));
+    let Admission::Overloaded { due_time } = driver.seek_entry(0) else { panic!("{:?}", driver.actions) };
+
+    let mut driver = Driver::new(TrafficBudget::new(tickets.clone()).clone_at(due_time / 2));
+    assert_eq!((driver.seek_entry(0), driver.actions.len()), (Admission::Pending, 1));
+    let mut driver = Driver::new(TrafficBudget::new(tickets).clone_at(due_time));
+    assert_eq!(driver.seek_entry(0), Admission::Admitted(entry));
+    let due_time = Duration::from_secs(5);
+    assert_eq!(defer_ticket(&mut driver, entry, 5000), (Admission::Queued { due_time }, vec![]));
+}
+
 #[test]
 fn a_witness_is_asked_unless_its_report_is_authentic_current_and_long() {
     let wait = Duration::from_secs(60);
