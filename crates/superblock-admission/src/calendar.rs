@@ -118,8 +118,7 @@ impl Calendar {
         self.claimed_packet_count += packet_count;
     }
 
-    /// Shortens the waits if the holders of tickets do not return and the node `has_room`. `duration` has passed since the last call.
-    pub fn update_attendance(&mut self, now: f64, duration: f64, has_room: bool) {
+    pub fn update_attendance(&mut self, now: f64) {
         let end_count = convert_to_slot(now).saturating_sub(self.first_index).min(self.slots.len() as u64);
         if convert_to_slot(now) > std::mem::replace(&mut self.first_index, convert_to_slot(now)) {
             let booked_count: f64 = self.slots.drain(..end_count as usize).sum();
@@ -130,7 +129,11 @@ impl Calendar {
                 exponent,
             );
         }
-        if has_room && self.find_attendance().is_some_and(|share| share < LOW_ATTENDANCE) {
+    }
+
+    /// Shortens the waits for `duration`, if the holders of tickets do not return.
+    pub fn shrink_waits(&mut self, now: f64, duration: f64) {
+        if self.find_attendance().is_some_and(|share| share < LOW_ATTENDANCE) {
             let (start_time, factor) = (now + KEPT_SECONDS, (-duration / SHRINK_SECONDS).exp());
             self.end_times
                 .iter_mut()

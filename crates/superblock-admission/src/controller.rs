@@ -206,7 +206,9 @@ impl Controller {
     pub fn get_wait_limit(&self) -> f64 {
         match self.limit {
             None => RAMP_WAIT_SECONDS,
-            Some(limit) if limit.growth_seconds > 5.0 * DOUBLING_SECONDS => SEARCH_WAIT_SECONDS,
+            Some(limit) if !limit.is_cpu_bound && limit.growth_seconds > 5.0 * DOUBLING_SECONDS => {
+                SEARCH_WAIT_SECONDS
+            }
             // Only the node's own delay cannot be forged.
             Some(limit) if !limit.has_had_queue => SEARCH_WAIT_SECONDS + 4.0 * limit.congested_seconds,
             Some(_) => f64::INFINITY,
@@ -243,6 +245,10 @@ impl Controller {
 
     pub fn has_had_queue(&self) -> bool {
         self.limit.is_some_and(|limit| limit.has_had_queue)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.delay > CONGESTED_DELAY_SECONDS
     }
 
     pub fn has_queue(&self) -> bool {
@@ -364,7 +370,7 @@ impl Controller {
         self.is_saturated = has_high_usage && self.limit.is_some_and(|limit| is_exceeded(&limit.rate));
         self.is_starved = has_high_usage
             && self.has_limit()
-            && self.delay > CONGESTED_DELAY_SECONDS
+            && self.is_congested()
             && offered_rate > SATURATION_FACTOR * throughput;
         self.lacks_cpu_time =
             self.is_saturated || (has_high_usage && samples.has_tickets && self.has_limit());
@@ -372,7 +378,10 @@ impl Controller {
         let Some(limit) = &mut self.limit else { return false };
         if is_congested || self.is_saturated {
             limit.peak_throughput = limit.peak_throughput.max(throughput);
-        } else if throughput > 2.0 * limit.peak_throughput && self.delay < TARGET_DELAY_SECONDS {
+        } else if throughput > 2.0 * limit.peak_throughput
+            && self.delay < TARGET_DELAY_SECONDS
+            && !(limit.is_cpu_bound && samples.has_tickets)
+        {
             // That congestion was not the load's: a client has reported false losses, or another process has had the core.
             (self.limit, self.loss) = Default::default();
             return false;

@@ -64,8 +64,14 @@ const MINIMUM_BACKLOG_LENGTH: u32 = 2;
 const BACKLOG_SECONDS: f64 = 0.03;
 /// The part of the capacity that [`Queue::Deferred`] books after a surge. At the end of the calendar, those phones would wait twice.
 const DEFERRED_SHARE: f64 = 0.15;
+/// While hellos saturate the cores, that queue starts after this time.
+const DEFERRED_SURGE_SECONDS: f64 = 15.0;
 /// The attendance is not measured in this first part of a surge, whose few due tickets say little about the others.
 const UNMEASURED_SECONDS: f64 = 25.0;
+/// A referred wallet accepts a wait that is longer than this node's by up to this, so that nearly any honest witness can take it.
+const REFERRAL_SLACK_SECONDS: f64 = 3.0;
+/// What a starved node reports. It books only the few hellos that it answers, and a short wait would attract those of other nodes.
+const STARVED_WAIT_SECONDS: f64 = 30.0;
 /// The time for which a hello counts as recent.
 const HELLO_WAIT_SECONDS: f64 = 0.3;
 const DEFERRAL_REPORT_SECONDS: f64 = 1.0;
@@ -147,6 +153,8 @@ pub struct Gate {
     serial: u16,
     /// The hellos that have found a long wait.
     deferred_hello_count: u16,
+    /// The time of the last of those that was the first of its call.
+    arrival_deferral_time: f64,
     /// The packets of the sessions that hellos have been promised in the last round trip.
     promised_packet_count: f64,
     /// [`GateStatus::hello_wait`], and the time of that hello.
@@ -222,6 +230,7 @@ impl Gate {
             update_time: 0.0,
             serial: 0,
             deferred_hello_count: 0,
+            arrival_deferral_time: f64::MIN,
             promised_packet_count: 0.0,
             hello_wait: (0.0, 0.0),
             report_end_time: 0.0,
@@ -247,6 +256,10 @@ impl Gate {
             None => self.bucket.fill_tokens(),
         }
         self.controller.get_forecast()
+    }
+
+    fn has_waiting_arrivals(&self, now: f64) -> bool {
+        now < self.arrival_deferral_time + HELLO_WAIT_SECONDS
     }
 
     fn take_serial(&mut self) -> u16 {
@@ -276,6 +289,23 @@ impl Gate {
         source: SourceHash,
         wait_limit_ms: Option<u32>,
     ) -> Option<Ticket> {
+        self.create_hello_ticket(now, address, source, wait_limit_ms, false)
+    }
+
+    /// Like [`Self::answer_hello`], for a first hello whose witness has a shorter queue. A long wait is doubled and never booked.
+    /// Without load reports, the wallet then asks its witnesses for half of that, and keeps this ticket only if they decline.
+    pub fn refer_hello(&mut self, now: Duration, address: SocketAddr, source: SourceHash) -> Option<Ticket> {
+        self.create_hello_ticket(now, address, source, None, true)
+    }
+
+    fn create_hello_ticket(
+        &mut self,
+        now: Duration,
+        address: SocketAddr,
+        source: SourceHash,
+        wait_limit_ms: Option<u32>,
+        is_referred: bool,
+    ) -> Option<Ticket> {
         let (seconds, session_packets) = (now.as_secs_f64(), self.get_session_packets());
         if wait_limit_ms.is_none() {
             let was_surging = self.busy.is_surging();
@@ -298,7 +328,9 @@ impl Gate {
                 self.hello_wait = (wait, seconds);
             }
             // A wallet with a ticket of another node gains nothing from a spare token that a new arrival would take.
-            if wait_limit_ms.is_some_and(|limit| 1000.0 * wait > f64::from(limit)) {
+            if self.has_waiting_arrivals(seconds)
+                && wait_limit_ms.is_some_and(|limit| 1000.0 * wait > f64::from(limit))
+            {
                 return None;
             } else if self.bucket.count_spare_packets(usage) > self.promised_packet_count + session_packets {
                 self.promised_packet_count += session_packets;
@@ -308,7 +340,13 @@ impl Gate {
                 return None;
             } else if wait <= SHORT_WAIT_SECONDS || !self.controller.has_limit() {
                 fields.time = now + SAMPLE_WAIT;
+            } else if is_referred {
+                let time = self.draw_due_time(seconds, 2.0 * (wait + REFERRAL_SLACK_SECONDS), 1.0);
+                fields = CookieFields { kind: CookieKind::Ticket, time, ..fields };
             } else {
+                if wait_limit_ms.is_none() {
+                    self.arrival_deferral_time = seconds;
+                }
                 self.onset.record_ticket(seconds, wait + session_packets / forecast.get_rate(wait));
                 self.deferred_hello_count = self.deferred_hello_count.wrapping_add(1);
                 let is_rare =
@@ -454,13 +492,12 @@ impl Gate {
             let queue = select_queue(usage, forecast.capacity, is_continuation);
             let [wait, deferred_wait] =
                 [queue, Queue::Deferred].map(|queue| self.calendar.get_wait(queue, seconds));
-            let (queue, rate) =
-                if new_kind == Some(CookieKind::Ticket) && self.has_surge && deferred_wait < wait {
-                    (Queue::Deferred, DEFERRED_SHARE * forecast.get_rate(deferred_wait))
-                } else {
-                    (queue, forecast.get_rate(wait))
-                };
-            self.calendar.book_packets(queue, seconds, booked_packets, rate)
+            let offset = f64::from(self.controller.is_saturated()) * DEFERRED_SURGE_SECONDS;
+            if new_kind == Some(CookieKind::Ticket) && self.has_surge && offset + deferred_wait < wait {
+                let rate = DEFERRED_SHARE * forecast.capacity;
+                return offset + self.calendar.book_packets(Queue::Deferred, seconds, booked_packets, rate);
+            }
+            self.calendar.book_packets(queue, seconds, booked_packets, forecast.get_rate(wait))
         });
         if is_admitted {
             self.busy.session_count += f64::from(session.is_none());
@@ -634,8 +671,16 @@ impl Gate {
         match self.refill_bucket(now) {
             Some(_) => {
                 self.calendar.limit_waits(now, self.controller.get_wait_limit());
-                let has_room = self.bucket.has_spare_tokens() && !self.controller.has_queue();
-                self.calendar.update_attendance(now, duration, has_room)
+                // The tickets of the removed time stay valid, so a shorter calendar is booked twice. Only new calls can gain by that.
+                let may_shrink = self.has_waiting_arrivals(now)
+                    && self.bucket.has_spare_tokens()
+                    && !self.controller.has_queue();
+                self.calendar.update_attendance(now);
+                if self.has_surge && now < self.surge_start_time + UNMEASURED_SECONDS {
+                    self.calendar.clear_attendance();
+                } else if may_shrink {
+                    self.calendar.shrink_waits(now, duration);
+                }
             }
             None => self.calendar = Calendar::default(),
         }
@@ -653,9 +698,11 @@ impl Gate {
             || (self.has_short_backlog && self.controller.has_queue());
         if !self.has_surge {
             self.surge_start_time = now;
-        } else if now < self.surge_start_time + UNMEASURED_SECONDS {
-            self.calendar.clear_attendance();
         }
+        let minimum_wait = match self.has_short_backlog && self.controller.is_congested() {
+            true => STARVED_WAIT_SECONDS,
+            false => SHORT_WAIT_SECONDS * f64::from(has_deferral),
+        };
         GateStatus {
             backlog_length: self.controller.get_forecast().filter(|_| self.has_short_backlog).map(
                 |forecast| {
@@ -665,7 +712,7 @@ impl Gate {
             ),
             session_rate: gated_rate.map(|rate| rate / session_packets),
             wait: Duration::from_secs_f64(self.calendar.get_longest_wait(now)),
-            hello_wait: Duration::from_secs_f64(hello_wait.max(SHORT_WAIT_SECONDS * f64::from(has_deferral))),
+            hello_wait: Duration::from_secs_f64(hello_wait.max(minimum_wait)),
             hello_rate: self.busy.get_hello_rate(),
             delay: Duration::from_secs_f64(self.controller.get_delay()),
             is_busy: self.is_busy(Duration::from_secs_f64(now)),

@@ -1,5 +1,6 @@
 //! Tests of the gate, alone and in a model of a network.
 
+mod calendar;
 mod control;
 mod costs;
 mod fairness;

@@ -103,10 +103,14 @@ impl Admission {
         now: Instant,
         client: SocketAddr,
         wait_limit_ms: Option<u32>,
+        is_referred: bool,
     ) -> Option<(Ticket, bool)> {
         let source = self.hash_source(get_source(client));
         let (gate, now) = (&mut self.state.lock().gate, self.convert_time(now));
-        let ticket = gate.answer_hello(now, client, source, wait_limit_ms)?;
+        let ticket = match is_referred {
+            true => gate.refer_hello(now, client, source),
+            false => gate.answer_hello(now, client, source, wait_limit_ms),
+        }?;
         self.metrics.admission().record_ticket(&ticket);
         Some((ticket, gate.is_busy_for(now, source)))
     }

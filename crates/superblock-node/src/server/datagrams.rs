@@ -243,7 +243,8 @@ impl DatagramService {
             let DatagramRequest::Hello { tag, nonce, wait_limit_ms, ref mut attest } = *request else {
                 return true;
             };
-            let answer_hello = || server.admission.answer_hello(now, path.client, wait_limit_ms);
+            let is_referred = wait_limit_ms.is_none() && server.relay.draw_referral(&nonce);
+            let answer_hello = || server.admission.answer_hello(now, path.client, wait_limit_ms, is_referred);
             let Some((ticket, is_busy)) = (!server.node.is_terminating()).then(answer_hello).flatten() else {
                 server.metrics.record_datagrams(DatagramOutcome::Deferred, 1);
                 return false;
@@ -260,7 +261,7 @@ impl DatagramService {
                 ..*status.get_or_insert_with(|| build_status(source, ticket))
             };
             let mut datagram = DatagramReply::Hello { tag, status }.encode();
-            if ticket.wait_ms > 0 {
+            if ticket.wait_ms > 0 && !is_referred {
                 datagram = server.relay.append_load_reports(datagram, &nonce);
             }
             server.metrics.clients().record_datagram(path.client, tag.session, now);

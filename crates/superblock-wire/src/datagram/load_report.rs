@@ -45,13 +45,18 @@ pub fn encode_witnesses(witnesses: impl IntoIterator<Item = WitnessId>) -> Nonce
     nonce
 }
 
+/// Returns the witnesses that the `nonce` of a hello names, in the order in which its wallet would ask them.
+pub fn decode_witnesses(nonce: &Nonce) -> &[WitnessId] {
+    &nonce.as_chunks().0[..WITNESS_COUNT]
+}
+
 /// Returns the encoded hello `reply`, followed by the reports that `find_report` has for the witnesses in `nonce`.
 pub fn append_load_reports(
     reply: Vec<u8>,
     nonce: &Nonce,
     find_report: impl FnMut(&WitnessId) -> Option<LoadReport>,
 ) -> Vec<u8> {
-    let reports = nonce.as_chunks().0[..WITNESS_COUNT].iter().filter_map(find_report);
+    let reports = decode_witnesses(nonce).iter().filter_map(find_report);
     reports.fold(reply, |reply, report| postcard::to_extend(&report, reply).expect("a vector grows"))
 }
 
@@ -77,6 +82,11 @@ impl LoadReport {
         report
     }
 
+    /// Returns the wait without a check of the signature.
+    pub fn get_wait(&self) -> Duration {
+        Duration::from_millis(self.wait_ms.into())
+    }
+
     fn encode_signed_message(&self) -> Vec<u8> {
         [SIGNATURE_DOMAIN, &encode(&Self { signature_halves: Default::default(), ..*self })].concat()
     }
@@ -92,6 +102,6 @@ impl LoadReport {
         let signature = self.signature_halves.as_flattened().try_into().ok()?;
         (self.is_current(unix_seconds)
             && signing_key.verify_signature(&self.encode_signed_message(), signature))
-        .then(|| Duration::from_millis(self.wait_ms.into()))
+        .then(|| self.get_wait())
     }
 }

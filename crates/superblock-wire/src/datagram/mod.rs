@@ -20,8 +20,8 @@ pub use cookie::{
 };
 pub use flags::{LOSS_BIT, RequestFlags, has_overload_mark, set_overload_mark};
 pub use load_report::{
-    LoadReport, WITNESS_COUNT, WitnessId, append_load_reports, encode_witnesses, get_witness_id,
-    read_load_reports,
+    LoadReport, WITNESS_COUNT, WitnessId, append_load_reports, decode_witnesses, encode_witnesses,
+    get_witness_id, read_load_reports,
 };
 pub use peer_request::{PeerAuthenticator, PeerRequest, Subject};
 use serde::{Deserialize, Serialize};

@@ -17,6 +17,7 @@ use tokio::{
     time::{Duration, Instant, timeout_at},
 };
 
+use super::load_reports::ReceivedReport;
 use super::{peer::Peer, rate_limit::RateLimit};
 use crate::{
     clock::compute_aligned_deadline,
@@ -208,7 +209,9 @@ impl InboundLinks {
         loop {
             if let Some(request) = request.take() {
                 if let Some(peer) = self.server.relay.directory.load().find_peer(&request.sender) {
-                    *peer.load_report.lock() = request.load_report;
+                    *peer.load_report.lock() = request.load_report.map(|report| {
+                        ReceivedReport::new(report, self.server.admission.get_status().hello_wait)
+                    });
                 }
                 deadlines.lock().record_request(self.server.limits.relay_link_timeout);
                 socket.send(&self.build_reply(address, &request)).await.ok();

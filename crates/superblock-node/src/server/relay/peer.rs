@@ -12,7 +12,7 @@ use superblock_chain::{BlockReference, Work};
 use superblock_net::dial;
 use superblock_wire::{
     PeerAddress, PublicKey, SigningKey,
-    datagram::{LoadReport, Nonce, PeerAuthenticator, Subject},
+    datagram::{Nonce, PeerAuthenticator, Subject},
     relay::PENDING_DURATION,
 };
 use tokio::{
@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     Relay, Statement,
     inbound::{LinkSet, get_link_weight},
+    load_reports::ReceivedReport,
     machine::Machine,
     rate_limit::RateLimit,
     socket_pool::SocketPool,
@@ -47,7 +48,7 @@ pub(super) struct Peer {
     pub inbound_limit: Arc<RateLimit>,
     pub inbound_links: Mutex<LinkSet>,
     /// From its last request.
-    pub load_report: Mutex<Option<LoadReport>>,
+    pub load_report: Mutex<Option<ReceivedReport>>,
     /// Set by [`Self::start_resolvers`].
     machines: OnceLock<ResolvedMachines>,
     outcomes: Mutex<Outcomes>,

@@ -84,6 +84,29 @@ async fn a_ticket_comes_with_the_load_report_of_each_named_witness() {
 }
 
 #[tokio::test]
+async fn a_ticket_has_no_load_report_if_the_first_witness_has_a_far_shorter_queue() {
+    let node = Fixture::start(create_relay_limits());
+    let witness = MockMachine::start(&node, 1).await;
+    set_peers(&node, &[&witness.address]).await;
+    let (link, client) = (Client::connect(&node).await, Client::connect(&node).await);
+    let (_, cookie, _) = link.request_claim(None).await;
+    let report = LoadReport::sign(&KeyPair::from_private_key([1; 32]), 0, Duration::from_millis(100));
+    let nonce = encode_witnesses([report.witness]);
+    let hello = DatagramRequest::Hello { tag: TAG, nonce, wait_limit_ms: None, attest: None }.encode();
+    wait_until(async || {
+        crate::admission::fetch_ticket(&client).await;
+        let mut request = create_peer_request(&node, 1, cookie);
+        request.load_report = Some(report);
+        exchange_request(&node, &link, request).await;
+        client.socket.send(&hello).await.unwrap();
+        let reply = client.receive_datagram().await;
+        matches!(DatagramReply::decode(&reply), Some(DatagramReply::Hello { status, .. }) if status.ticket.wait_ms > 1)
+            && read_load_reports(&reply).is_empty()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_link_answers_another_listed_key_that_has_taken_its_port() {
     let node = Fixture::start(create_relay_limits());
     let (first, second) = (MockMachine::start(&node, 1).await, MockMachine::start(&node, 2).await);
