@@ -55,6 +55,11 @@ A trace showed the cause. The third flight added a connection, the next round to
 
 A *down* peer that has not answered still gets two datagrams, or one through the relay under load, because all syncs ask it when it returns. So 3.6% miss its claim at that loss.
 
+## A live *down* peer
+
+Behind idle listed entries, every sync asked such a peer directly, at 4 to 13 times its packet limit. So a listed entry now relays that claim also without a load, and only an omitted peer is asked directly.
+That delays the question to a dead peer until the relay's answer. An entry that is over k blocks behind the monitors is not asked for it: with it, hostile entries beside two stallers gave a p99 of just over 2 s.
+
 ## The entry's own claim
 
 After a queue, the tip in an entry's hello is outdated, and a retry with a kept ticket has none. On a cluster that cost 0.54 direct claim requests a sync.

@@ -247,11 +247,14 @@ impl Evidence {
         }
     }
 
-    /// Returns whether `tip`, which the drawn `peer` has stated, leads all its claims by over k blocks' work.
+    /// Returns whether `tip`, which the drawn `peer` has stated, leads all its claims: by over k blocks' work if any was ready.
     pub(crate) fn supersedes_claims(&self, peer: PeerIndex, tip: StatedTip) -> bool {
         let headers = self.list_peer_claims(peer).map(|claim| self.get_tip(claim.tip).header());
         headers.max_by_key(|header| header.work).is_some_and(|header| {
-            tip.is_ready && tip.work.saturating_sub(header.work) > self.compute_suffix_work(header)
+            let was_ready = self.list_peer_claims(peer).any(|claim| claim.ready_request.is_some());
+            tip.is_ready
+                && tip.work.saturating_sub(header.work)
+                    > self.compute_suffix_work(header) * Work::from(was_ready)
         })
     }
 

@@ -80,6 +80,17 @@ impl SyncState {
         }
     }
 
+    /// Returns whether the sync has a listed entry that is at most k blocks behind the monitors. Such entries can be idle while
+    /// their wallets together overload a peer.
+    pub(super) fn has_current_listed_entry(&self) -> bool {
+        let Some(header) = self.evidence().find_attested_header() else { return false };
+        let least_work = header.work.saturating_sub(self.evidence().compute_suffix_work(header));
+        self.list_entries().any(|entry| {
+            self.entries.order.is_listed_entry(entry)
+                && self.table.get_machine(entry).stated_tip.is_some_and(|tip| tip.work >= least_work)
+        })
+    }
+
     /// Returns whether the entry `endpoint` has stated no tip, or one that its queue may have outdated. A relay request then fetches its claim.
     fn lacks_current_tip(&self, endpoint: Endpoint) -> bool {
         let machine = self.table.get_machine(endpoint);

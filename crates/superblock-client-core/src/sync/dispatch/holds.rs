@@ -132,7 +132,7 @@ impl SyncState {
             self.down_machines.contains(endpoint)
                 && self.list_machines(PeerIndex(endpoint.peer)).count() == 1
                 && endpoint.peer < self.evidence().peers().len()
-                && self.may_be_loaded()
+                && (self.may_be_loaded() || self.has_current_listed_entry())
                 && self.hold_times.down_peer_end.is_none_or(|time| self.now() < time)
         };
         self.evidence().list_unheard_machines().filter(is_relayed).map(|own| PeerIndex(own.peer)).collect()

@@ -379,12 +379,32 @@ fn the_floor_holds_whichever_side_has_most_monitors_and_no_entry() {
     }
 }
 
+/// The time after the claims, and before the hello with which a dead peer makes a sync check its link.
+const CHANGE_TIME: Duration = Duration::from_millis(330);
+
 #[test]
 fn a_drawn_peer_whose_hello_states_a_heavier_tip_than_its_claim_is_asked_again() {
-    // The dead peer makes the sync check its link by a hello to a drawn peer, after their claims.
-    let peer = SimulatedPeer::from_tip_change(&LIGHTER, to_duration(330), &HONEST);
-    let mut setup = set_up_clients(&vec![peer.clone(); LIST_LENGTH]).swap_remove(0);
-    setup.monitors.fill(SimulatedMonitor::new(peer));
+    let peer = SimulatedPeer::from_tip_change(&LIGHTER, CHANGE_TIME, &HONEST);
+    assert_follows_hello(&vec![peer.clone(); LIST_LENGTH], peer);
+}
+
+#[test]
+fn a_drawn_peer_that_has_caught_up_with_a_near_tip_since_its_claim_is_asked_again() {
+    let (sibling, answer_datagram) = (build_fork(3, 1), SimulatedPeer::from_prover(&HONEST).answer_datagram);
+    let peer = SimulatedPeer::from_syncing_prover(&build_fork(3, 0)).alter_datagrams(
+        move |context, request, actions| {
+            if context.now < CHANGE_TIME { actions } else { answer_datagram(context, &request.encode()) }
+        },
+    );
+    let peers = [vec![peer; 6], list_peers(&sibling, LIST_LENGTH - 6)].concat();
+    assert_follows_hello(&peers, SimulatedPeer::from_prover(&sibling));
+}
+
+/// Asserts that each sync adopts [`HONEST`] in which one of `peers` states it.
+#[track_caller]
+fn assert_follows_hello(peers: &[SimulatedPeer], monitor: SimulatedPeer) {
+    let mut setup = set_up_clients(peers).swap_remove(0);
+    setup.monitors.fill(SimulatedMonitor::new(monitor));
     setup.peers[LIST_LENGTH - 1] = SimulatedPeer::new_silent();
     setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys = vec![LIST_LENGTH - 1]);
     let mut stated_count = 0;

@@ -211,3 +211,16 @@ fn an_entry_with_a_queue_gives_its_claim_in_the_relay_request() {
         assert!(!entry.datagrams.iter().any(|(_, request)| matches!(request, DatagramRequest::Claim { .. })));
     }
 }
+
+/// Idle entries together can overload it.
+#[test]
+fn a_live_down_peer_is_asked_only_through_an_idle_listed_entry() {
+    for mut setup in set_up_clients(&fill_list(&[])) {
+        (setup.entries, setup.options.has_used_datagrams) = (list_peers(&HONEST, 1), true);
+        setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys = vec![0]);
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        let peer = &record.peers[0];
+        assert_eq!((peer.claims.len(), peer.datagrams.len(), peer.connection_count), (1, 0, 0));
+    }
+}
