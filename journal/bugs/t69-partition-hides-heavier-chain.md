@@ -23,4 +23,6 @@ Cases: `partition_hides_heavier_chain`, `monitors_exclude_peers_with_heaviest_ch
 | A phone without UDP missed a heavier entry. | The entry got one hello by datagram, and the next hedge went to a peer. | A listed entry that has missed its hello is asked for its claim like a *down* peer, by the carrier that works. |
 | At 10% loss, an entry or a *down* peer with a signed heavier claim was late. | Too few repeats fitted its deadline, and the third moved the next round to TCP. | See [packet loss](../advisory-tips.md#packet-loss). |
 
+On real processes, none of 240 syncs at 5% or 10% loss verified the lighter tip after an answer of the heavier entry. One did to which that entry never answered.
+
 **Open**, each with an expected failure there: a long queue at only the heavier side, and loss without UDP if only marked peers are on that side. See [what cannot be told apart](../advisory-tips.md#what-cannot-be-told-apart).
