@@ -37,6 +37,10 @@ pub trait Platform: Send + Sync + 'static {
     fn get_time(&self) -> Duration;
     /// Returns the Unix time in seconds.
     fn get_unix_time(&self) -> u64;
+    /// Returns the seed of a draw or a query. Only a simulation may replace the default.
+    fn draw_seed(&self) -> [u8; 32] {
+        draw_seed()
+    }
     /// Sleeps for `duration`, which need not include time spent suspended.
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
     /// Returns `preferred`, unless the host cannot carry that.

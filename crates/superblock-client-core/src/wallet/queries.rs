@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use superblock_wire::{EntryAddress, PeerAddress, PublicKey, Roles};
 
-use super::{Flag, NetworkMonitor, Platform, Progress, Session, Wallet, draw_seed};
+use super::{Flag, NetworkMonitor, Platform, Progress, Session, Wallet};
 use crate::{
     TrafficBudget,
     peers::PeerMemory,
@@ -99,7 +99,7 @@ impl<'a, P: Platform> Queries<'a, P> {
             deadline: self.deadline.saturating_sub(start),
             transport: self.transport,
             budget: self.session.get_budget().clone_at(start),
-            seed: draw_seed(),
+            seed: self.client.platform.draw_seed(),
         };
         let monitor = self.session.create_monitor();
         let on_wait = |wait| {

@@ -3,13 +3,14 @@
 use std::{sync::atomic::Ordering, time::Duration};
 
 use futures_lite::future::or;
+use rand::{SeedableRng, rngs::StdRng};
 use superblock_wire::{
     PeerList,
     datagram::{DatagramRequest, Tag},
 };
 
 use super::{
-    Flag, Platform, Progress, Session, Wallet, create_generator,
+    Flag, Platform, Progress, Session, Wallet,
     evidence::CallEvidence,
     progress::{ListFallback, OutageWatch, ProgressMachine},
     queries::Queries,
@@ -69,7 +70,7 @@ impl<P: Platform> Wallet<P> {
     ) -> SyncRun<P> {
         let unix_time = self.get_unix_time();
         let ((drawn, inheritance), roles) =
-            (evidence.draw_peers(&list, &mut create_generator()), &list.roles);
+            (evidence.draw_peers(&list, &mut StdRng::from_seed(self.platform.draw_seed())), &list.roles);
         let additional_peer_count = evidence.additional_peer_count;
         let mut session =
             self.platform.create_session(&self.network.consensus, &drawn, roles, budget.clone());

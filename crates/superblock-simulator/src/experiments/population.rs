@@ -6,8 +6,8 @@ use indicatif::ProgressBar;
 use rand::Rng;
 use rayon::prelude::*;
 use serde::Serialize;
-use superblock_chain::BlockReference;
 use superblock_proof::Prover;
+use superblock_responder::TipSource;
 use superblock_testkit::{
     adversary::{Adversary, AdversaryOptions, Fault, RelayFault, Strategy},
     chains::{build_branch, build_history, build_stored_chain},
@@ -15,15 +15,22 @@ use superblock_testkit::{
     percentile::compute_percentiles,
     table::format_markdown_table,
 };
+use superblock_wire::{KeyPair, NetworkFile, PeerAddress, PeerList};
 
 use super::{compute_fraction, hostile_pool::SHORT_BLOCK_COUNT};
 use crate::{
-    SimulatedPeer, SyncSetup,
-    population::{PhoneResult, PopulationSetup},
+    FOREVER, SimulatedMonitor, SimulatedPeer, SyncSetup,
+    population::{FIRST_PORT, PhoneResult, PopulationResults, PopulationSetup},
     random::{derive_random, draw_duration},
 };
 
 const NODE_COUNT: usize = 20;
+const MONITOR_COUNT: usize = 3;
+/// The machines of the listed entries, and the cores of each.
+const ENTRY_COUNT: usize = 4;
+const ENTRY_CORE_COUNT: f64 = 16.0;
+/// Peers pass a new list on, whereas monitors and entries ask for it periodically. They have it within this time.
+const LIST_DELAY: Duration = Duration::from_secs(10);
 const HOSTILE_COUNT: usize = 7;
 const FORK_DEPTH: u64 = 10_000;
 /// The costs on the fastest and the slowest node, as multiples of those on a core of speed 1.
@@ -47,6 +54,10 @@ pub enum PopulationCase {
     PowerLoss,
     /// At the start of the second phase, one node loses power for all of that phase.
     Outage,
+    /// From the second phase on, half of the nodes have each of two tips with equal work.
+    Tie,
+    /// From the second phase on, the nodes have a signed list without one peer. Each phone arrives with the old list.
+    NewList,
     /// 7 nodes of unlimited capacity serve a superblock fork.
     Fork,
     /// 7 nodes of unlimited capacity claim the honest tip first, omit every relayed claim and send no data.
@@ -62,6 +73,7 @@ impl PopulationCase {
             Self::Burst => &[(3000, 5), (60_000, 2), (3000, 30)],
             Self::PowerLoss => &[(6000, 5), (6000, 30), (6000, 30)],
             Self::Outage => &[(9000, 5), (9000, 3), (9000, 10), (9000, 20)],
+            Self::Tie | Self::NewList => &[(6000, 5), (6000, 10), (6000, 10)],
             Self::Fork => &[(2500, 10), (5000, 15), (1000, 30)],
         }
     }
@@ -80,6 +92,10 @@ pub struct PopulationOptions {
     pub scale: u32,
     /// If not, every node omits all relayed claims.
     pub has_relays: bool,
+    /// Whether 3 monitors are listed.
+    pub has_monitors: bool,
+    /// Whether 4 entries of 16 cores each are listed.
+    pub has_entries: bool,
     /// The peers that a phone asks directly at first.
     pub direct_peer_count: usize,
 }
@@ -97,7 +113,7 @@ pub struct PopulationRow {
     pub verified_rate: f64,
     /// The simulated syncs.
     pub sync_count: u64,
-    /// Those that adopted the honest tip.
+    /// Those that adopted an honest tip.
     pub verified_count: u64,
     /// Those that adopted another one.
     pub wrong_tip_count: u64,
@@ -111,6 +127,8 @@ pub struct PopulationRow {
     pub requests_per_sync: f64,
     /// The mean number of connects.
     pub connections_per_sync: f64,
+    /// The phones' packets that nodes without an outage had no time to receive during the phase.
+    pub dropped_packet_count: u64,
 }
 
 /// The result of [`run_population`].
@@ -131,11 +149,11 @@ impl PopulationRow {
         case: PopulationCase,
         (offered_rate, times): &(u32, Range<Duration>),
         scale: u32,
-        results: &[PhoneResult],
-        honest_tip: BlockReference,
+        results: &PopulationResults,
+        is_verified: impl Fn(&PhoneResult) -> bool,
     ) -> Self {
-        let verified = results.iter().filter(|sync| sync.result == Ok(honest_tip));
-        let started = Vec::from_iter(results.iter().filter(|sync| times.contains(&sync.start_time)));
+        let verified = results.syncs.iter().filter(|sync| is_verified(sync));
+        let started = Vec::from_iter(results.syncs.iter().filter(|sync| times.contains(&sync.start_time)));
         let durations = started.iter().map(|sync| (sync.end_time - sync.start_time).as_secs_f64());
         let [median_seconds, p99_seconds] =
             if started.is_empty() { [0.0; 2] } else { compute_percentiles(durations, [50, 99]) };
@@ -155,13 +173,15 @@ impl PopulationRow {
             duration_seconds: duration_seconds as u32,
             verified_rate: compute_fraction(ended_count * u64::from(scale), duration_seconds),
             sync_count,
-            verified_count: sum_counts(&|sync| (sync.result == Ok(honest_tip)).into()),
-            wrong_tip_count: sum_counts(&|sync| sync.result.is_ok_and(|tip| tip != honest_tip).into()),
+            verified_count: sum_counts(&|sync| is_verified(sync).into()),
+            wrong_tip_count: sum_counts(&|sync| (sync.result.is_ok() && !is_verified(sync)).into()),
             refusal_counts,
             median_seconds,
             p99_seconds,
             requests_per_sync: compute_fraction(sum_counts(&|sync| sync.request_count), sync_count),
             connections_per_sync: compute_fraction(sum_counts(&|sync| sync.connection_count), sync_count),
+            dropped_packet_count: results.drop_times.iter().filter(|time| times.contains(time)).count()
+                as u64,
         }
     }
 }
@@ -193,6 +213,54 @@ fn build_hostile_peer(case: PopulationCase, honest: &Arc<Prover>, seed: u64) -> 
     }
 }
 
+/// A node that may have a signed list of version 1.
+struct ListSource {
+    prover: Arc<Prover>,
+    list_bytes: Option<Arc<[u8]>>,
+}
+
+impl TipSource for ListSource {
+    fn get_current_prover(&self) -> Arc<Prover> {
+        self.prover.clone()
+    }
+
+    fn get_list_version(&self) -> u64 {
+        self.list_bytes.is_some().into()
+    }
+
+    fn get_named_peer_list(&self) -> Option<Vec<u8>> {
+        self.list_bytes.as_deref().map(<[u8]>::to_vec)
+    }
+}
+
+/// Returns the network file with the nodes of `sync`, and a signed list that lacks its last peer.
+fn build_lists(sync: &SyncSetup) -> (NetworkFile, Arc<[u8]>) {
+    let publisher = KeyPair::from_private_key([1; 32]);
+    let mut network =
+        NetworkFile { publisher: Some(publisher.signing_key()), ..NetworkFile::new(sync.consensus.clone()) };
+    let mut addresses = (0..sync.count_nodes()).map(|node| {
+        PeerAddress::from_key_pair(sync.get_key_pair(node), ([192, 0, 2, 1], FIRST_PORT + node as u16).into())
+    });
+    network.peers = addresses.by_ref().take(sync.peers.len()).collect();
+    network.roles.monitors = addresses.by_ref().take(sync.monitors.len()).collect();
+    network.roles.entries = addresses.map(Into::into).collect();
+    let list = PeerList {
+        version: 1,
+        peers: network.peers[..sync.peers.len() - 1].to_vec(),
+        roles: network.roles.clone(),
+    };
+    let signed = list.sign(network.genesis_hash(), &publisher).expect("the list is valid");
+    (network, signed.to_toml().into())
+}
+
+/// Replaces the behaviour of each node of `sync` with that of `build_node` for its index.
+fn replace_responders(sync: &mut SyncSetup, mut build_node: impl FnMut(usize) -> SimulatedPeer) {
+    let monitors = sync.monitors.iter_mut().map(|monitor| &mut monitor.node);
+    for (index, node) in sync.peers.iter_mut().chain(monitors).chain(&mut sync.entries).enumerate() {
+        *node = SimulatedPeer { relay_fault: node.relay_fault, ..build_node(index) };
+    }
+}
+
 fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<PopulationRow> {
     let (honest, random) =
         (build_history(SHORT_BLOCK_COUNT, options.seed), &mut derive_random(options.seed, 0));
@@ -210,7 +278,8 @@ fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<Population
             .extend(draw_times(times, || mean_interval.mul_f64(-libm::log1p(-random.random::<f64>()))));
     }
     let relay_fault = if options.has_relays { RelayFault::None } else { RelayFault::OmitAll };
-    let mut peers = vec![SimulatedPeer { relay_fault, ..SimulatedPeer::from_prover(&honest) }; NODE_COUNT];
+    let node = SimulatedPeer { relay_fault, ..SimulatedPeer::from_prover(&honest) };
+    let mut peers = vec![node.clone(); NODE_COUNT];
     let mut cost_factors =
         [(); NODE_COUNT].map(|()| f64::from(options.scale) * random.random_range(COST_FACTORS)).to_vec();
     if let Some(peer) = build_hostile_peer(case, &honest, options.seed) {
@@ -229,11 +298,43 @@ fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<Population
     let mut sync =
         SyncSetup { stored: Some(stored), seed: random.random(), ..SyncSetup::new(&honest, peers) };
     (sync.options.has_used_datagrams, sync.options.direct_peer_count) = (true, options.direct_peer_count);
-    let results = PopulationSetup { sync, scale: options.scale, cost_factors, start_times }.run_syncs();
-    phases
-        .iter()
-        .map(|phase| PopulationRow::new(case, phase, options.scale, &results, honest.tip()))
-        .collect()
+    sync.monitors =
+        vec![SimulatedMonitor::new(node.clone()); MONITOR_COUNT * usize::from(options.has_monitors)];
+    sync.entries = vec![node; ENTRY_COUNT * usize::from(options.has_entries)];
+    cost_factors.extend(sync.monitors.iter().map(|_| f64::from(options.scale)));
+    cost_factors.extend(sync.entries.iter().map(|_| f64::from(options.scale) / ENTRY_CORE_COUNT));
+    let (event_time, mut network) = (phases[0].1.end, None);
+    // Each tip, with the time from which a sync that starts must not adopt it.
+    let mut honest_tips = vec![(honest.tip(), FOREVER)];
+    if case == PopulationCase::Tie {
+        let parent = build_branch(&honest, SHORT_BLOCK_COUNT - 1, 0, 0);
+        let mut siblings = (0..).map(|seed| build_branch(&honest, SHORT_BLOCK_COUNT - 1, 1, seed));
+        let sibling = siblings
+            .find(|sibling| sibling.tip().work == honest.tip().work)
+            .expect("there is always a next seed");
+        honest_tips.extend([(sibling.tip(), FOREVER), (parent.tip(), event_time)]);
+        replace_responders(&mut sync, |index| {
+            SimulatedPeer::from_tip_change(&parent, event_time, [&honest, &sibling][index % 2])
+        });
+    }
+    if case == PopulationCase::NewList {
+        let (file, bytes) = build_lists(&sync);
+        network = Some(file);
+        replace_responders(&mut sync, |index| {
+            let delay = if index < NODE_COUNT { Duration::ZERO } else { LIST_DELAY.mul_f64(random.random()) };
+            let (prover, bytes) = (honest.clone(), bytes.clone());
+            SimulatedPeer::from_source(move |context| ListSource {
+                prover: prover.clone(),
+                list_bytes: (context.now >= event_time + delay).then(|| bytes.clone()),
+            })
+        });
+    }
+    let results =
+        PopulationSetup { sync, scale: options.scale, cost_factors, start_times, network }.run_syncs();
+    let is_verified = |sync: &PhoneResult| {
+        honest_tips.iter().any(|(tip, end_time)| sync.result == Ok(*tip) && sync.start_time < *end_time)
+    };
+    phases.iter().map(|phase| PopulationRow::new(case, phase, options.scale, &results, is_verified)).collect()
 }
 
 /// Runs the cases of `options`, and advances `progress` by one for each.
@@ -256,6 +357,7 @@ impl fmt::Display for PopulationReport {
                 format!("{:.2}", row.p99_seconds),
                 format!("{:.1}", row.requests_per_sync),
                 format!("{:.1}", row.connections_per_sync),
+                row.dropped_packet_count.to_string(),
             ]
         });
         let header = [
@@ -269,6 +371,7 @@ impl fmt::Display for PopulationReport {
             "p99 s",
             "requests",
             "connects",
+            "drops",
         ];
         formatter.write_str(&format_markdown_table(header, rows))
     }

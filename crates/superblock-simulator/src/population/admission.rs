@@ -94,30 +94,37 @@ impl Admission {
         EntryStatus { ticket, is_busy: self.is_busy(), ..status }
     }
 
-    /// Gives the responder's `reply` to `request` the gate's ticket or overload mark. Returns false if it is not sent.
-    pub fn complete_datagram(
+    /// Gives the responder's replies to `request` the gate's ticket or overload mark, or removes them.
+    pub fn complete_datagrams(
         &mut self,
         now: Duration,
         phone: usize,
         request: &DatagramRequest,
-        reply: &mut Vec<u8>,
-    ) -> bool {
-        match *request {
-            DatagramRequest::Hello { tag, wait_limit_ms, .. } => {
-                let Some(DatagramReply::Hello { status, .. }) = DatagramReply::decode(reply) else {
-                    return true;
-                };
+        actions: &mut Vec<Action>,
+    ) {
+        let first_reply = actions.iter().find_map(Action::get_message).and_then(DatagramReply::decode);
+        match (request, first_reply) {
+            (&DatagramRequest::Hello { wait_limit_ms, .. }, Some(DatagramReply::Hello { tag, status })) => {
                 let Some(ticket) =
                     self.gate.answer_hello(now, CLIENT_ADDRESS, hash_source(phone), wait_limit_ms)
                 else {
-                    return false;
+                    return actions.clear();
                 };
-                *reply = DatagramReply::Hello { tag, status: self.complete_status(status, ticket) }.encode();
+                let is_attesting = status.is_attesting && ticket.wait_ms == 0;
+                let status = EntryStatus { is_attesting, ..self.complete_status(status, ticket) };
+                actions.truncate(1 + usize::from(is_attesting));
+                actions[0] = Action::Send(DatagramReply::Hello { tag, status }.encode());
             }
-            _ if self.is_busy() || self.gate.is_busy_for(now, hash_source(phone)) => set_overload_mark(reply),
+            (DatagramRequest::Hello { .. }, _) => {}
+            _ if self.is_busy() || self.gate.is_busy_for(now, hash_source(phone)) => {
+                for action in actions {
+                    if let Action::Send(reply) = action {
+                        set_overload_mark(reply);
+                    }
+                }
+            }
             _ => {}
         }
-        true
     }
 
     /// Gives the responses to a message with a hello the gate's `ticket`.

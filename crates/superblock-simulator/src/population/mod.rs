@@ -1,9 +1,10 @@
-//! Many phones on one virtual clock, against nodes of finite capacity. Links have a delay, and no other limit.
+//! Many phones on one virtual clock, against nodes of finite capacity. Each packet costs its node's core time.
 
 mod admission;
 mod node;
 mod relay;
 mod service;
+mod wallet;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -14,28 +15,42 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_pcg::Pcg64Mcg;
 use superblock_chain::BlockReference;
 use superblock_client_core::sync::{
-    Action, ConnectionFailure, ConnectionId, Input, StateMachine, SyncMachine,
+    Action, ConnectionFailure, ConnectionId, Input, StateMachine, SyncMachine, UndecidedReason,
 };
+use superblock_wire::NetworkFile;
 
 use self::{
     node::Core,
     relay::{Relay, RelayEvent},
+    wallet::WalletMachine,
 };
-use super::{Responder, SimulatedPeer, SyncSetup, network::TIMEOUT_LIMIT};
+use super::{Responder, SyncSetup, network::TIMEOUT_LIMIT};
 
 /// The share of the phones that have no stored chain.
 const NEW_PHONE_SHARE: f64 = 0.1;
+
+/// The port of the first node.
+pub(super) const FIRST_PORT: u16 = 7400;
 
 /// Describes one run.
 pub(super) struct PopulationSetup {
     /// The nodes and what all phones share. A node's outage is a power loss, in which it sends nothing.
     pub sync: SyncSetup,
-    /// By node, the multiple of each cost that it pays. A node with 0 has no limit.
+    /// By node, with the monitors and the entries, the multiple of each cost that it pays. A node with 0 has no limit.
     pub cost_factors: Vec<f64>,
     /// The real phones that one simulated phone stands for, which is a factor of each of `cost_factors`.
     pub scale: u32,
     /// When each phone starts its one sync.
     pub start_times: Vec<Duration>,
+    /// If it is set, each phone is a whole wallet with this file, in which a node's port is its index after [`FIRST_PORT`].
+    pub network: Option<NetworkFile>,
+}
+
+/// What a run has measured.
+pub(super) struct PopulationResults {
+    pub syncs: Vec<PhoneResult>,
+    /// When a node that has no outage dropped a phone's packet, because it had no time to receive it.
+    pub drop_times: Vec<Duration>,
 }
 
 /// The sync of one phone.
@@ -110,8 +125,43 @@ struct Connection {
     responder: Option<(Responder, usize)>,
 }
 
+enum PhoneMachine {
+    Sync(Box<SyncMachine>),
+    Wallet(WalletMachine),
+}
+
+impl PhoneMachine {
+    fn handle_input(&mut self, now: Duration, input: Input<'_>) {
+        match self {
+            Self::Sync(machine) => machine.handle_input(now, input),
+            Self::Wallet(machine) => machine.handle_input(now, input),
+        }
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        match self {
+            Self::Sync(machine) => machine.poll_action(),
+            Self::Wallet(machine) => machine.poll_action(),
+        }
+    }
+
+    fn poll_timeout(&self) -> Duration {
+        match self {
+            Self::Sync(machine) => machine.poll_timeout(),
+            Self::Wallet(machine) => machine.poll_timeout(),
+        }
+    }
+
+    fn poll_result(&mut self) -> Option<Result<BlockReference, UndecidedReason>> {
+        Some(match self {
+            Self::Sync(machine) => machine.poll_outcome()?.result.map(|adopted| adopted.tip()),
+            Self::Wallet(machine) => machine.poll_outcome()?.result.map(|verified| verified.tip),
+        })
+    }
+}
+
 struct Phone {
-    machine: SyncMachine,
+    machine: PhoneMachine,
     /// The node of each candidate.
     nodes: Vec<usize>,
     start_time: Duration,
@@ -130,7 +180,7 @@ struct Node {
 }
 
 struct EventQueue<'a> {
-    peers: &'a [SimulatedPeer],
+    setup: &'a SyncSetup,
     now: Duration,
     /// By time, and then by the order of creation.
     events: BTreeMap<(Duration, u64), Event>,
@@ -141,23 +191,26 @@ struct Population<'a> {
     setup: &'a SyncSetup,
     queue: EventQueue<'a>,
     scale: u32,
+    network: Option<&'a NetworkFile>,
     random: Pcg64Mcg,
     nodes: Vec<Node>,
     /// The phones whose sync is running.
     phones: HashMap<usize, Phone>,
-    results: Vec<PhoneResult>,
+    results: PopulationResults,
 }
 
 impl PopulationSetup {
     /// Runs every sync to its outcome.
-    pub fn run_syncs(&self) -> Vec<PhoneResult> {
-        let peers = &self.sync.peers;
-        let mut queue = EventQueue { peers, now: Duration::ZERO, events: BTreeMap::new(), event_count: 0 };
+    pub fn run_syncs(&self) -> PopulationResults {
+        let mut queue =
+            EventQueue { setup: &self.sync, now: Duration::ZERO, events: BTreeMap::new(), event_count: 0 };
         for (phone, time) in self.start_times.iter().enumerate() {
             queue.schedule_event(*time, Event::Start { phone });
         }
-        for (node, peer) in peers.iter().enumerate() {
-            peer.outages
+        for node in 0..self.sync.count_nodes() {
+            self.sync
+                .get_node(node)
+                .outages
                 .iter()
                 .for_each(|outage| _ = queue.schedule_event(outage.start, Event::PowerLoss { node }));
         }
@@ -165,6 +218,7 @@ impl PopulationSetup {
             setup: &self.sync,
             queue,
             scale: self.scale,
+            network: self.network.as_ref(),
             random: Pcg64Mcg::seed_from_u64(self.sync.seed),
             nodes: self
                 .cost_factors
@@ -176,7 +230,7 @@ impl PopulationSetup {
                 })
                 .collect(),
             phones: HashMap::new(),
-            results: Vec::new(),
+            results: PopulationResults { syncs: Vec::new(), drop_times: Vec::new() },
         };
         while let Some(((time, _), event)) = population.queue.events.pop_first() {
             population.queue.now = time;
@@ -195,7 +249,7 @@ impl EventQueue<'_> {
     }
 
     fn send_packet(&mut self, phone: usize, node: usize, packet: Packet) {
-        let arrival_time = self.now + self.peers[node].round_trip / 2;
+        let arrival_time = self.now + self.setup.get_node(node).round_trip / 2;
         self.schedule_event(arrival_time, Event::Packet { phone, node, packet, loss_count: 0 });
     }
 }
@@ -220,10 +274,24 @@ impl Population<'_> {
 
     fn start_phone(&mut self, index: usize) {
         let mut nodes = Vec::from_iter(0..self.nodes.len());
-        nodes.shuffle(&mut self.random);
-        let candidates = nodes.iter().map(|node| self.setup.peers[*node].build_candidate(*node)).collect();
+        let peers = &mut nodes[..self.setup.peers.len()];
+        // A wallet has its own draw.
+        if self.network.is_none() {
+            peers.shuffle(&mut self.random);
+        }
         let is_returning = !self.random.random_bool(NEW_PHONE_SHARE);
-        let machine = self.setup.create_machine(candidates, is_returning, &mut self.random);
+        let machine = if let Some(network) = self.network {
+            let random = Pcg64Mcg::from_rng(&mut self.random);
+            PhoneMachine::Wallet(WalletMachine::new(self.setup, network.clone(), is_returning, random))
+        } else {
+            let candidates =
+                peers.iter().map(|node| self.setup.peers[*node].build_candidate(*node)).collect();
+            PhoneMachine::Sync(Box::new(self.setup.create_machine(
+                candidates,
+                is_returning,
+                &mut self.random,
+            )))
+        };
         let (timer, connections, request_count, connection_count) = Default::default();
         let start_time = self.queue.now;
         self.phones.insert(
@@ -319,14 +387,14 @@ impl Population<'_> {
             }
         }
         phone.timer.and_then(|key| queue.events.remove(&key));
-        let Some(outcome) = phone.machine.poll_outcome() else {
+        let Some(result) = phone.machine.poll_result() else {
             let timeout = phone.start_time + phone.machine.poll_timeout();
             return phone.timer = Some(queue.schedule_event(timeout, Event::Timeout { phone: index }));
         };
-        self.results.push(PhoneResult {
+        self.results.syncs.push(PhoneResult {
             start_time: phone.start_time,
             end_time: queue.now,
-            result: outcome.result.map(|adopted| adopted.tip()).map_err(|reason| reason.get_code()),
+            result: result.map_err(|reason| reason.get_code()),
             request_count: phone.request_count,
             connection_count: phone.connection_count,
         });

@@ -9,8 +9,8 @@ use superblock_testkit::adversary::{Action, RelayFault};
 use superblock_wire::{
     StreamHello,
     datagram::{
-        DatagramReply, DatagramRequest, LoadReport, Nonce, WitnessId, append_load_reports, get_witness_id,
-        split_bundle,
+        DatagramReply, DatagramRequest, LoadReport, Nonce, Subject, WitnessId, append_load_reports,
+        get_witness_id, split_bundle,
     },
     decode,
     relay::RelayRequest,
@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     PeerContext,
-    relay::find_relay_request,
+    relay::{find_relay_datagram, find_relay_request},
     stream::{CONNECT_RETRANSMISSION_DELAY, PACKET_BYTES, RETRANSMISSION_DELAY},
 };
 
@@ -53,7 +53,7 @@ pub(super) enum Job {
         origin: usize,
         root: Nonce,
     },
-    /// A reply with relayed claims, on the connection `id` or by datagram.
+    /// A reply with relayed claims or attestations, on the connection `id` or by datagram.
     Reply {
         phone: usize,
         id: Option<ConnectionId>,
@@ -89,12 +89,15 @@ impl Population<'_> {
 
     fn send_reply(&mut self, phone: usize, node: usize, time: Duration, reply: Reply) {
         self.queue
-            .schedule_event(time + self.setup.peers[node].round_trip / 2, Event::Reply { phone, reply });
+            .schedule_event(time + self.setup.get_node(node).round_trip / 2, Event::Reply { phone, reply });
     }
 
     pub(super) fn receive_packet(&mut self, phone: usize, node: usize, packet: Packet, loss_count: u32) {
-        let (peer, now, context) = (&self.setup.peers[node], self.queue.now, self.draw_context(node));
+        let (peer, now, context) = (self.setup.get_node(node), self.queue.now, self.draw_context(node));
         let core = &mut self.nodes[node].core;
+        if peer.outages.is_empty() && core.is_ring_full(now) {
+            self.results.drop_times.push(now);
+        }
         let is_received = !peer.is_down(now)
             && core.receive_packet(now)
             && !(matches!(packet, Packet::Connect(_)) && core.is_backlog_full());
@@ -171,16 +174,16 @@ impl Population<'_> {
         }
     }
 
-    /// Takes over the last of `actions`, which omits every claim, if `node` relays properly.
+    /// Takes over the last of `actions`, which omits every claim or attestation, if `node` relays properly.
     fn defer_relayed_claims(
         &mut self,
         node: usize,
         phone: usize,
         route: Route,
-        request: &RelayRequest,
+        request: &(Subject, RelayRequest),
         actions: &mut Vec<Action>,
     ) {
-        if self.setup.peers[node].relay_fault == RelayFault::None {
+        if self.setup.get_node(node).relay_fault == RelayFault::None {
             actions.pop();
             self.queue_relay_request(node, phone, route, request);
         }
@@ -190,7 +193,7 @@ impl Population<'_> {
     fn sign_load_report(&self, id: &WitnessId) -> Option<LoadReport> {
         let is_witness = |node: &usize| get_witness_id(&self.setup.get_key_pair(*node).public_key()) == *id;
         let node = (0..self.nodes.len()).find(is_witness)?;
-        let has_relay = self.setup.peers[node].relay_fault == RelayFault::None;
+        let has_relay = self.setup.get_node(node).relay_fault == RelayFault::None;
         let wait = self.nodes[node].core.admission.as_ref().filter(|_| has_relay)?.get_reported_wait()?;
         Some(LoadReport::sign(self.setup.get_key_pair(node), self.setup.unix_time, wait))
     }
@@ -200,15 +203,10 @@ impl Population<'_> {
         let context = self.draw_context(node);
         match job {
             Job::Datagram { phone, datagram } => {
-                let mut actions = (self.setup.peers[node].answer_datagram)(context, &datagram);
+                let mut actions = (self.setup.get_node(node).answer_datagram)(context, &datagram);
                 let request = DatagramRequest::decode(&datagram)?;
                 if let Some(admission) = &mut self.nodes[node].core.admission {
-                    actions.retain_mut(|action| match action {
-                        Action::Send(reply) => {
-                            admission.complete_datagram(context.now, phone, &request, reply)
-                        }
-                        _ => true,
-                    });
+                    admission.complete_datagrams(context.now, phone, &request, &mut actions);
                 }
                 if let (DatagramRequest::Hello { nonce, .. }, [Action::Send(reply)]) =
                     (&request, &mut actions[..])
@@ -217,11 +215,17 @@ impl Population<'_> {
                     *reply =
                         append_load_reports(std::mem::take(reply), nonce, |id| self.sign_load_report(id));
                 }
-                if let DatagramRequest::Relay { tag, request, .. } = request
+                if let Some(relay_request) = find_relay_datagram(&request)
                     && let Some(DatagramReply::Data { .. }) =
                         DatagramReply::decode(actions.last()?.get_message()?)
                 {
-                    self.defer_relayed_claims(node, phone, Route::Datagram(tag), &request, &mut actions);
+                    self.defer_relayed_claims(
+                        node,
+                        phone,
+                        Route::Datagram(request.get_tag()),
+                        &relay_request,
+                        &mut actions,
+                    );
                 }
                 Some((phone, None, actions))
             }
@@ -244,7 +248,7 @@ impl Population<'_> {
                 if let Some((admission, ticket)) = self.nodes[node].core.admission.as_ref().zip(ticket) {
                     admission.complete_responses(ticket, &mut actions);
                 }
-                if let Some((_, request)) = find_relay_request(&request) {
+                if let Some(request) = find_relay_request(&request) {
                     self.defer_relayed_claims(node, phone, Route::Stream(id), &request, &mut actions);
                 }
                 Some((phone, Some(id), actions))

@@ -1,155 +1,245 @@
 //! Many phones against nodes of finite capacity.
 
+use std::ops::RangeInclusive;
+
 use indicatif::ProgressBar;
+use rayon::prelude::*;
 use superblock_simulator::experiments::population::{
-    PopulationCase, PopulationOptions, PopulationReport, run_population,
+    PopulationCase::{self, *},
+    PopulationOptions, PopulationRow, run_population,
 };
 
-/// Returns the share of the offered load that is verified during `phase`, and whether every sync verifies in the end.
-fn run_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool) -> (f64, bool) {
-    let (load_share, verified_share) = run_scaled_phase(case, phase, has_relays, 50);
-    (load_share, verified_share == 1.0)
+const SEEDS: RangeInclusive<u64> = 1..=1;
+/// A p99 at half of the capacity is below this. One simulated packet takes as long as 200 real ones.
+const NORMAL_P99_SECONDS: f64 = 3.0;
+
+/// What the rows of a run must show, with the start of the message if they do not.
+type Requirement<'a> = (&'a str, &'a (dyn Fn(&[PopulationRow]) -> bool + Sync));
+
+fn create_options(case: PopulationCase, phases: &[(u32, u32)], scale: u32) -> PopulationOptions {
+    PopulationOptions {
+        seed: 0,
+        cases: vec![case],
+        phases: phases.to_vec(),
+        scale,
+        has_relays: true,
+        has_monitors: false,
+        has_entries: false,
+        direct_peer_count: 8,
+    }
 }
 
-/// Returns the share of the offered load that is verified during `phase`, and the share of syncs that verify in the end.
-fn run_scaled_phase(case: PopulationCase, phase: (u32, u32), has_relays: bool, scale: u32) -> (f64, f64) {
-    let options = PopulationOptions {
-        seed: 1,
-        cases: vec![case],
-        phases: vec![phase],
-        scale,
-        has_relays,
-        direct_peer_count: 8,
+/// Runs `options` with each of `seeds`. It panics with the first of `requirements` that any run misses, so an expected
+/// failure must be the last.
+fn assert_requirements(
+    options: &PopulationOptions,
+    seeds: RangeInclusive<u64>,
+    requirements: &[Requirement],
+) {
+    let run_seed =
+        |seed| (seed, run_population(&PopulationOptions { seed, ..options.clone() }, &ProgressBar::hidden()));
+    let reports: Vec<_> = seeds.into_par_iter().map(run_seed).collect();
+    let is_valid = |rows: &[PopulationRow]| {
+        rows.iter().map(|row| row.sync_count).sum::<u64>() > 300
+            && rows.iter().all(|row| row.wrong_tip_count == 0)
     };
-    let report = run_population(&options, &ProgressBar::hidden());
-    let row = &report.rows[0];
-    println!("{report}");
-    assert!(row.sync_count > 300 && row.wrong_tip_count == 0);
-    (row.verified_rate / f64::from(row.offered_rate), row.verified_count as f64 / row.sync_count as f64)
+    let validity: Requirement = ("a wrong tip, or too few syncs", &is_valid);
+    for (message, is_met) in [validity].iter().chain(requirements) {
+        for (seed, report) in &reports {
+            assert!(is_met(&report.rows), "{message}, with seed {seed} of {options:?}:\n{report}");
+        }
+    }
 }
+
+/// Returns the share of the offered load that is verified during the phase of `row`.
+fn compute_load_share(row: &PopulationRow) -> f64 {
+    row.verified_rate / f64::from(row.offered_rate)
+}
+
+const NO_REFUSAL: Requirement =
+    ("a sync refused", &|rows| rows.iter().all(|row| row.verified_count == row.sync_count));
+const NO_COLLAPSE: Requirement = ("the goodput collapsed", &|rows| compute_load_share(&rows[0]) >= 0.6);
 
 #[test]
 fn relays_carry_an_overload_that_collapses_the_network_without_them() {
-    let [with_relays, control] =
-        [true, false].map(|has_relays| run_phase(PopulationCase::Overload, (18_000, 10), has_relays));
-    assert!(matches!((with_relays, control), ((0.6.., true), (..0.2, _))));
+    let options = create_options(Overload, &[(18_000, 10)], 50);
+    assert_requirements(&options, SEEDS, &[NO_REFUSAL, NO_COLLAPSE]);
+    let control = PopulationOptions { has_relays: false, ..options };
+    assert_requirements(&control, SEEDS, &[("the control held", &|rows| compute_load_share(&rows[0]) < 0.2)]);
 }
 
 #[test]
 fn every_sync_of_a_burst_of_five_times_the_capacity_verifies() {
-    assert!(run_phase(PopulationCase::Burst, (60_000, 2), true).1);
+    assert_requirements(&create_options(Burst, &[(60_000, 2)], 50), SEEDS, &[NO_REFUSAL]);
 }
 
 #[test]
 fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
-    use PopulationCase::*;
     for (case, phase) in [(PowerLoss, (6000, 20)), (Fork, (2500, 15)), (HostileSources, (8000, 10))] {
-        assert!(matches!(run_phase(case, phase, true), (0.6.., true)));
+        assert_requirements(&create_options(case, &[phase], 50), SEEDS, &[NO_REFUSAL, NO_COLLAPSE]);
     }
 }
 
 /// Each `phase` is a load of a network that carries the target of about 20,000 syncs a second. The model carries 12,000.
-/// `floors` has a lower bound for each share of [`run_scaled_phase`], which holds even if the target is missed.
+/// `floors` has lower bounds for the share of the load that is verified during it and for the share of the syncs that verify,
+/// which hold even if the target is missed.
 fn assert_target_load_is_served(
     case: PopulationCase,
     phase: (u32, u32),
     floors: (f64, f64),
     target_load_share: f64,
 ) {
-    let shares @ (load_share, verified_share) = run_scaled_phase(case, phase, true, 200);
-    assert!(
-        load_share >= floors.0 && verified_share >= floors.1,
-        "shares {shares:?} are below the floors {floors:?}"
-    );
-    assert!(
-        load_share >= target_load_share && verified_share == 1.0,
-        "C7a: the model does not carry its target load: {shares:?}"
+    let has_shares = |row: &PopulationRow, (load_share, verified_share): (f64, f64)| {
+        compute_load_share(row) >= load_share
+            && row.verified_count as f64 >= verified_share * row.sync_count as f64
+    };
+    assert_requirements(
+        &create_options(case, &[phase], 200),
+        SEEDS,
+        &[
+            ("a share is below its floor", &|rows| has_shares(&rows[0], floors)),
+            ("C7a: the model does not carry its target load", &|rows| {
+                has_shares(&rows[0], (target_load_share, 1.0))
+            }),
+        ],
     );
 }
 
 #[test]
 #[should_panic(expected = "C7a: ")]
 fn an_overload_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::Overload, (30_000, 10), (0.0, 0.99), 0.6);
+    assert_target_load_is_served(Overload, (30_000, 10), (0.0, 0.99), 0.6);
 }
 
 #[test]
 fn a_burst_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::Burst, (100_000, 2), (0.0, 0.99), 0.0);
+    assert_target_load_is_served(Burst, (100_000, 2), (0.0, 0.99), 0.0);
 }
 
 #[test]
 fn power_loss_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::PowerLoss, (10_000, 20), (0.4, 0.99), 0.6);
+    assert_target_load_is_served(PowerLoss, (10_000, 20), (0.4, 0.99), 0.6);
 }
 
 #[test]
 fn a_fork_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::Fork, (5000, 15), (0.4, 0.99), 0.6);
+    assert_target_load_is_served(Fork, (5000, 15), (0.4, 0.99), 0.6);
 }
 
 #[test]
 fn a_hostile_source_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PopulationCase::HostileSources, (14_000, 10), (0.0, 0.93), 0.6);
-}
-
-fn run_overload_during_fork() -> PopulationReport {
-    let options = PopulationOptions {
-        seed: 1,
-        cases: vec![PopulationCase::Fork],
-        phases: vec![(10_000, 5), (2000, 10)],
-        scale: 50,
-        has_relays: true,
-        direct_peer_count: 8,
-    };
-    run_population(&options, &ProgressBar::hidden())
+    assert_target_load_is_served(HostileSources, (14_000, 10), (0.0, 0.93), 0.6);
 }
 
 #[test]
-fn phones_that_meet_an_overload_during_a_fork_send_few_requests() {
-    let report = run_overload_during_fork();
-    for (row, request_limit) in report.rows.iter().zip([33.0, 24.0]) {
-        assert!(!row.is_violation() && row.requests_per_sync < request_limit, "{report}");
-    }
+fn phones_that_meet_an_overload_during_a_fork_send_few_requests_and_make_few_connects() {
+    assert_requirements(
+        &create_options(Fork, &[(10_000, 5), (2000, 10)], 50),
+        SEEDS,
+        &[
+            ("over 1% refused", &|rows| !rows.iter().any(PopulationRow::is_violation)),
+            ("too many requests", &|rows| {
+                rows[0].requests_per_sync < 33.0 && rows[1].requests_per_sync < 24.0
+            }),
+            ("too many connects", &|rows| rows.iter().all(|row| row.connections_per_sync < 0.4)),
+        ],
+    );
 }
 
-#[test]
-fn phones_that_meet_an_overload_during_a_fork_make_few_connects() {
-    let report = run_overload_during_fork();
-    assert!(report.rows.iter().all(|row| row.connections_per_sync < 0.4), "{report}");
-}
-
-/// Returns the rows of half of the capacity without monitors: before one node's outage, during it, for the next 10 s, and then.
-fn run_outage(outage_seconds: u32) -> PopulationReport {
-    let options = PopulationOptions {
-        seed: 1,
-        cases: vec![PopulationCase::Outage],
-        phases: [5, outage_seconds, 10, 10].map(|seconds| (9000, seconds)).to_vec(),
-        scale: 200,
-        has_relays: true,
-        direct_peer_count: 8,
-    };
-    let report = run_population(&options, &ProgressBar::hidden());
-    assert!(report.rows.iter().all(|row| row.verified_count == row.sync_count), "{report}");
-    report
+/// Its phases have a constant `rate`: before the event, during its `seconds`, for the next 10 s, and then.
+fn create_event_options(case: PopulationCase, seconds: u32, rate: u32) -> PopulationOptions {
+    create_options(case, &[5, seconds, 10, 10].map(|seconds| (rate, seconds)), 200)
 }
 
 #[test]
 fn a_node_serves_again_after_a_short_outage() {
-    let report = run_outage(3);
-    assert!(
-        report.rows[2..].iter().all(|row| row.p99_seconds < 3.0 && row.connections_per_sync < 0.02),
-        "{report}"
-    );
+    let is_normal =
+        |row: &PopulationRow| row.p99_seconds < NORMAL_P99_SECONDS && row.connections_per_sync < 0.02;
+    let recovery: Requirement = ("the network has not recovered", &|rows| rows[2..].iter().all(is_normal));
+    assert_requirements(&create_event_options(Outage, 3, 9000), SEEDS, &[NO_REFUSAL, recovery]);
 }
 
 /// The full attempts at the dead node take all of its time for receiving when it returns, so no relay hears it.
 #[test]
 #[should_panic(expected = "L10: ")]
 fn a_node_serves_again_after_a_long_outage() {
-    let report = run_outage(15);
-    assert!(
-        report.rows[3].p99_seconds < 3.0,
-        "L10: the full attempts keep a node down that has returned: {report}"
+    let recovery: Requirement = ("L10: the full attempts keep a node down that has returned", &|rows| {
+        rows[3].p99_seconds < NORMAL_P99_SECONDS
+    });
+    assert_requirements(&create_event_options(Outage, 15, 9000), SEEDS, &[NO_REFUSAL, recovery]);
+}
+
+/// The monitors and entries of a network at half of its capacity.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Roles {
+    Monitors,
+    Entries,
+    Both,
+}
+
+const P99_MESSAGE: &str = "the p99 is not normal again";
+
+/// Asserts that an event of `seconds` causes no refusal and overloads no other node. Panics with `p99_message` if it
+/// still has an effect 10 s after its end.
+fn assert_event_is_contained(case: PopulationCase, seconds: u32, roles: Roles, p99_message: &str) {
+    let (has_monitors, has_entries) = (roles != Roles::Entries, roles != Roles::Monitors);
+    let options = create_event_options(case, seconds, if has_entries { 32_000 } else { 6000 });
+    assert_requirements(
+        &PopulationOptions { has_monitors, has_entries, ..options },
+        SEEDS,
+        &[
+            ("another node was overloaded", &|rows| rows.iter().all(|row| row.dropped_packet_count == 0)),
+            NO_REFUSAL,
+            (p99_message, &|rows| rows[3].p99_seconds < NORMAL_P99_SECONDS),
+        ],
     );
+}
+
+#[test]
+fn a_restart_is_contained() {
+    for roles in [Roles::Monitors, Roles::Entries, Roles::Both] {
+        assert_event_is_contained(Outage, 3, roles, P99_MESSAGE);
+    }
+}
+
+#[test]
+fn a_tie_is_contained() {
+    for roles in [Roles::Monitors, Roles::Entries, Roles::Both] {
+        assert_event_is_contained(Tie, 1, roles, P99_MESSAGE);
+    }
+}
+
+#[test]
+fn a_crash_is_contained_with_monitors() {
+    assert_event_is_contained(Outage, 15, Roles::Monitors, P99_MESSAGE);
+}
+
+#[test]
+#[should_panic(expected = "L10: ")]
+fn a_crash_is_contained_with_entries() {
+    assert_event_is_contained(Outage, 15, Roles::Entries, "L10: the full attempts keep the peer down");
+}
+
+#[test]
+#[should_panic(expected = "L32: ")]
+fn a_crash_is_contained_with_monitors_and_entries() {
+    assert_event_is_contained(Outage, 15, Roles::Both, "L32: the requests to a marked peer keep it down");
+}
+
+#[test]
+#[should_panic(expected = "L33: ")]
+fn a_new_list_is_contained_with_monitors() {
+    assert_event_is_contained(
+        NewList,
+        1,
+        Roles::Monitors,
+        "L33: the downloads of a list take the spare capacity",
+    );
+}
+
+#[test]
+fn a_new_list_is_contained_with_entries() {
+    for roles in [Roles::Entries, Roles::Both] {
+        assert_event_is_contained(NewList, 1, roles, P99_MESSAGE);
+    }
 }

@@ -192,6 +192,12 @@ enum Experiment {
         /// Let every node omit all relayed claims, as a control.
         #[arg(long)]
         no_relays: bool,
+        /// List 3 monitors.
+        #[arg(long = "monitors")]
+        has_monitors: bool,
+        /// List 4 entries of 16 cores each.
+        #[arg(long = "entries")]
+        has_entries: bool,
         /// The peers that a phone asks directly at first.
         #[arg(long = "direct-peers", value_name = "N", default_value_t = 8, value_parser = value_parser!(u8).range(1..=8))]
         direct_peer_count: u8,
@@ -344,7 +350,15 @@ fn run_experiment(
             print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(PartitionRow::is_violation))
         }
-        Experiment::Population { cases, phases, scale, no_relays, direct_peer_count } => {
+        Experiment::Population {
+            cases,
+            phases,
+            scale,
+            no_relays,
+            has_monitors,
+            has_entries,
+            direct_peer_count,
+        } => {
             let counts = cases.iter().map(|case| {
                 let phases = if phases.is_empty() { case.list_phases() } else { &phases };
                 phases.iter().map(|(rate, seconds)| u64::from(rate * seconds / scale)).sum::<u64>()
@@ -356,7 +370,16 @@ fn run_experiment(
             );
             let progress = start_progress(progress, cases.len() as u64);
             let (has_relays, direct_peer_count) = (!no_relays, direct_peer_count.into());
-            let options = PopulationOptions { seed, cases, phases, scale, has_relays, direct_peer_count };
+            let options = PopulationOptions {
+                seed,
+                cases,
+                phases,
+                scale,
+                has_relays,
+                has_monitors,
+                has_entries,
+                direct_peer_count,
+            };
             let report = run_population(&options, progress);
             print_report(&report, progress, output)?;
             Ok(report.rows.iter().any(PopulationRow::is_violation))
