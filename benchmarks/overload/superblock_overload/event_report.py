@@ -11,6 +11,8 @@ from .report import LATENCY_LIMIT_SECONDS, History, get_percentile
 RECOVERY_LIMIT_SECONDS = 10
 # The arrivals of this many seconds have one p99. It is normal up to this multiple of the p99 before the event.
 WINDOW_SECONDS, NORMAL_LATENCY_FACTOR = 2, 1.5
+# Generators that start 1% of their phones later than this have not offered the whole load.
+LAG_LIMIT_SECONDS = 0.5
 ROLES = ["affected", "peer", "monitor", "entry"]
 COLUMNS = ["event", "refused", "p99 s: before; worst; last", "p99 normal after s", "serves after s", *ROLES]
 
@@ -56,6 +58,7 @@ class EventResult:
     latency_recovery_seconds: float
     service_recovery_seconds: float
     links: list[LinkLoad]
+    lag_seconds: float
     violations: str = ""
 
     @classmethod
@@ -77,11 +80,13 @@ class EventResult:
             if link.role == "affected" and (times := link.list_overloads()):
                 service_time = max(service_time, times[-1] if times[-1] < link.rates[-1][0] else math.inf)
         refusals = Counter(result.reason for result in results if result.reason)
-        return cls(name, refusals, normal_p99, p99s, max(0, normal_time - end), max(0, service_time - end), links)
+        recovery_seconds = max(0, normal_time - end), max(0, service_time - end)
+        return cls(name, refusals, normal_p99, p99s, *recovery_seconds, links, history.get_lag())
 
     def list_misses(self, has_monitors: bool) -> list[str]:
         is_missed = {
-            "p99 before": self.normal_p99 > LATENCY_LIMIT_SECONDS,
+            f"invalid: generator lag of {self.lag_seconds:.1f} s": self.lag_seconds > LAG_LIMIT_SECONDS,
+            "invalid: p99 before": self.normal_p99 > LATENCY_LIMIT_SECONDS,
             "refusals": has_monitors and bool(self.refusals),
             "overload": any(link.role != "affected" and link.list_overloads() for link in self.links),
             "service": self.service_recovery_seconds > RECOVERY_LIMIT_SECONDS,

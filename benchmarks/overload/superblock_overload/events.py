@@ -17,17 +17,22 @@ CORE_PACKET_RATE, CORE_SYNC_RATES = 23_000, (750, 500)
 ENTRY_CORE_COUNT = 16
 # The syncs per second of each machine that phones ask first. From 100 on it says that it is busy, as at full size.
 MACHINE_SYNC_RATE = 115
-CONTROL_SECONDS, PAUSE_SECONDS, DOWNTIME_SECONDS, DRAIN_SECONDS, BLOCK_SECONDS = 6, 3, 2, 5, 5
+CONTROL_SECONDS, PAUSE_SECONDS, DOWNTIME_SECONDS, DRAIN_SECONDS = 6, 3, 2, 5
 # The load continues for this time after an event has ended.
 OBSERVATION_SECONDS = RECOVERY_LIMIT_SECONDS + 6
 WALLET_TIMEOUT_SECONDS = 45
+
+
+def wait_for_reorgs(processes: list[subprocess.Popen[bytes]]) -> None:
+    if any([process.wait() for process in processes]):
+        raise RuntimeError(f"a reorg failed: {Path('reorg.log').read_text()[-500:]}")
 
 
 class EventRunner:
     """Each event returns when it has ended, which for a stopped node is when its process runs again."""
 
     def __init__(self, network: Network) -> None:
-        self.network, self.block_lock = network, threading.Lock()
+        self.network = network
         self.roles = {"peer": network.honest_peers, "monitor": network.monitors, "entry": network.entries}
         machine_count = len(network.entries or network.peers)
         self.rate = (network.options.factor or 0.5) * 2 * MACHINE_SYNC_RATE * machine_count
@@ -65,22 +70,21 @@ class EventRunner:
 
     def mine_tie(self, _: Node) -> None:
         """Gives half of the nodes each of two tips with equal work, until the next block."""
-        network = self.network
-        with self.block_lock:
-            time.sleep(0.5)
-            network.tunnel.is_partitioned.value = True
-            for process in [node.start_reorg(1) for node in network.peers[:2]]:
-                process.wait()
-            time.sleep(0.2)
-            network.tunnel.is_partitioned.value = False
-            time.sleep(network.options.duration)
-            if (tip := network.peers[0].fetch_tip()) == network.peers[1].fetch_tip():
-                raise RuntimeError(f"both miners have the tip {tip}, expected a tie")
-            network.peers[0].start_reorg(0).wait()
+        network, (miner,), (first, second) = self.network, self.network.unlisted_miners, self.network.peers[:2]
+        miner.pause_process()
+        time.sleep(0.5)
+        network.tunnel.is_partitioned.value = True
+        wait_for_reorgs([first.start_reorg(1), second.start_reorg(1)])
+        time.sleep(0.2)
+        network.tunnel.is_partitioned.value = False
+        time.sleep(network.options.duration)
+        if (tip := first.fetch_tip()) == second.fetch_tip():
+            raise RuntimeError(f"both sides have the tip {tip}, expected a tie")
+        miner.resume_process()
+        wait_until(lambda: first.fetch_tip() == second.fetch_tip(), "the end of the tie")
 
     def mine_reorg(self, node: Node) -> None:
-        with self.block_lock:
-            node.start_reorg(6).wait()
+        wait_for_reorgs([node.start_reorg(6)])
 
     def publish_list(self, node: Node) -> None:
         """Delists the last peer. Every phone that arrives later still has the old list."""
@@ -89,11 +93,6 @@ class EventRunner:
             self.network.options.node, "peer-list", "sign", *arguments, f"--remove={self.network.peers[-1].key}"
         )
         node.reload_config('peer_list = "peers.toml"')
-
-    def mine_blocks(self, is_stopped: threading.Event) -> None:
-        while not is_stopped.wait(BLOCK_SECONDS):
-            with self.block_lock:
-                self.network.peers[0].start_reorg(0).wait()
 
     def sample_links(self, samples: list[tuple[float, list[float]]], is_stopped: threading.Event) -> None:
         while not is_stopped.wait(1):
@@ -120,13 +119,9 @@ class EventRunner:
         arguments = ["--old-list-share=1"] * (action == "list")
         load = Load(self.network, name, self.rate, 3600, WALLET_TIMEOUT_SECONDS, *arguments)
         is_stopped, samples = threading.Event(), list[tuple[float, list[float]]]()
-        threads = [
-            threading.Thread(target=self.mine_blocks, args=(is_stopped,), daemon=True),
-            threading.Thread(target=self.sample_links, args=(samples, is_stopped), daemon=True),
-        ]
+        sampler = threading.Thread(target=self.sample_links, args=(samples, is_stopped), daemon=True)
         start = load.wait_for_start() + CONTROL_SECONDS
-        for thread in threads:
-            thread.start()
+        sampler.start()
         sleep_until(start)
         ACTIONS[action](self, node)
         end = time.time()
@@ -134,8 +129,7 @@ class EventRunner:
         usage = load.measure_usage(max(1, end + OBSERVATION_SECONDS - time.time()))
         load.stop_arrivals()
         is_stopped.set()
-        for thread in threads:
-            thread.join()
+        sampler.join()
         link_rates = self.network.tunnel.node_links.rates
         links = [
             LinkLoad.from_counts(
@@ -179,7 +173,7 @@ def measure_events(network: Network) -> int:
         if nodes := runner.roles[role]:
             if results and any(link.list_overloads() for link in results[-1].links):
                 time.sleep(OVERLOAD_MEMORY_SECONDS)
-            # Monitors mark a peer for minutes after its second fault. The first peer mines.
+            # Monitors mark a peer for minutes after its second fault.
             fault_counts[role] += 1
             results.append(runner.run_event(name, nodes[fault_counts[role] % len(nodes)]))
     stop_nodes(network)

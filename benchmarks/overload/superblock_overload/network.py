@@ -18,7 +18,7 @@ from .options import Options
 from .tunnel import Tunnel
 
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-BLOCK_SECONDS = 2
+BLOCK_SECONDS, UNLISTED_BLOCK_SECONDS = 2, 5
 # The entry machines of the case `events`.
 ENTRY_COUNT = 4
 FORK_ARGUMENTS = "--strategy superblock-fork --fault none --seed 3"
@@ -179,7 +179,11 @@ class Network:
             entry.peer, self.entries = f"{entry.key}@wss://{entry.host}/superblock", [entry]
             entry.arguments += ["--public-http=127.0.0.1:7402", "--trusted-proxy=127.0.0.1/32"]
         self.honest_peers = self.peers[:honest_count]
-        self.honest_nodes = self.honest_peers + self.monitors + self.entries
+        # The case `events` pauses its miner during a tie, so no wallet may know it.
+        self.unlisted_miners = (
+            [Node(self, len(self.peers + self.monitors + self.entries))] if self.has_node_links else []
+        )
+        self.honest_nodes = self.honest_peers + self.monitors + self.entries + self.unlisted_miners
 
     def start_process(self, name: str, *words: object) -> subprocess.Popen[bytes]:
         """The process appends its output to `name`.log."""
@@ -195,10 +199,10 @@ class Network:
         hostile_arguments = f"{self.options.hostile_arguments} --honest-directory data-0"
         for node in hostile_nodes:
             node.arguments += shlex.split(FORK_ARGUMENTS if "fork" in self.options.variants else hostile_arguments)
-        # The case `events` adds each block itself, so that a tie lasts.
-        miners = [] if self.has_node_links else self.honest_peers[::2]
+        miners = self.unlisted_miners or self.honest_peers[::2]
+        interval = UNLISTED_BLOCK_SECONDS if self.unlisted_miners else BLOCK_SECONDS * len(miners)
         for node in miners:
-            node.arguments += ["--mine", f"--mining-interval={BLOCK_SECONDS * len(miners)}s"]
+            node.arguments += ["--mine", f"--mining-interval={interval}s"]
         for node in self.honest_nodes:
             node.arguments += [f"--peer={seed.peer}" for seed in self.honest_peers if seed is not node]
         for node in hostile_nodes + self.honest_nodes:
