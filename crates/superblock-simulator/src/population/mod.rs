@@ -127,7 +127,7 @@ struct Connection {
 
 enum PhoneMachine {
     Sync(Box<SyncMachine>),
-    Wallet(WalletMachine),
+    Wallet(Box<WalletMachine>),
 }
 
 impl PhoneMachine {
@@ -282,7 +282,12 @@ impl Population<'_> {
         let is_returning = !self.random.random_bool(NEW_PHONE_SHARE);
         let machine = if let Some(network) = self.network {
             let random = Pcg64Mcg::from_rng(&mut self.random);
-            PhoneMachine::Wallet(WalletMachine::new(self.setup, network.clone(), is_returning, random))
+            PhoneMachine::Wallet(Box::new(WalletMachine::new(
+                self.setup,
+                network.clone(),
+                is_returning,
+                random,
+            )))
         } else {
             let candidates =
                 peers.iter().map(|node| self.setup.peers[*node].build_candidate(*node)).collect();
