@@ -27,11 +27,11 @@ The prototype sent only to its entry for 6 s and then refused, so it was not saf
 
 ## The rule
 
-A relay marks a claim as *pending* for 8 s after the peer's last reply, however late that was. A busy one also marks the claim of a peer that has just become unready.
+A relay marks a claim as *pending* for 8 s after the peer's last reply, however late that was, or for 4 s if the list has monitors. It also marks an unready claim in the 8 s after a silence.
 The mark is a signer with a position that no request has, so it fits both carriers, and earlier wallets skip it. `sync/dispatch/holds.rs` lists what a sync holds.
 
 - **A hold never causes a timeout.** The verifier counts only full attempts, and a held request makes none. So the promises are unchanged.
-- **A hostile entry or peer gains at most 10 s for each sync**, and 1.2 s for a `down` peer, which every sync asks. A second entry is asked after 0.6 s without a quorum, and after 3.5 s with one.
+- **A hostile entry or peer gains at most two holds of 10 s and a restarted window for each sync**, and 1.2 s for a `down` peer, which every sync asks. A second entry is asked after 0.6 s without a quorum, and after 3.5 s with one.
   An entry that marks nothing releases only its own wallets.
 - **Listed entries are believed even if they are idle**, because many idle ones can together flood a peer. That replaces a report of the whole network's load.
   An entry with under 20 hellos a second marks nothing: at 4, a peer with a lossy route to it made the median sync take 2.8 s instead of 62 ms. Above that rate such a peer still causes that delay.
@@ -76,14 +76,43 @@ The population model, with 20 nodes, no monitors, a scale of 200 and seeds 1 to 
 - **Pauses by the relays' clocks**, as a mark on every silent peer for 3 to 6 s of each 10 or 15. After an outage of 15 s the node recovered for at most 3 seeds of 6, also with doubling intervals between an attempt's datagrams.
   The attempts that are under way do not ask the relay again, and last for up to 13 s if a connect completes.
 
+## Crashes and drains behind entries
+
+The `events` benchmark showed that the rule covered only short faults. It ran with 12 peers, 3 monitors and 4 busy entries, at a load that stands for 32,000 syncs a second.
+Each figure is one run, beside compilers. Packets are those of the worst second, as a share of the machine's limit.
+
+| build | power loss of 10 s: refusals; that peer; another; serves after | drain of 5 s and restart |
+|---|---|---|
+| before | 7,628; 1,280%; 300%; never | 0; 230%; not recorded; 13 s |
+| control requests go to the listed entry | 366; 676%; 58%; never | not run |
+| and the mark lasts 4 s with monitors | 97; 843%; 22%; never | 13; 488%; 13%; never |
+| and a hold resumes, and a drain is not pending | 18; 541%; 14%; 7 s | 0; 111%; 15%; 2 s |
+| and the wait for known tips excludes the holds; two runs | 589 and 12; 696%; 38%; never | 0; 160%; 14%; 0 s |
+| and the entry is asked about a starting peer, with a whole second hold; two runs | 0 and 2; 838%; 15%; never | 0; 507%; 17%; never |
+
+- **Control requests.** With a floor, any listed node's answer is a control. The request asks the entry for the missing claim, so its answer can also end the attempt or hold it again.
+  Without a floor, a firewall that passes only the entry would let it hide the honest peer. The controls then go to the peers, by datagram, and the entry is asked every 1.2 s besides.
+- **A drain collected syncs.** A busy relay marked every newly unready claim, so 4 s of syncs were still waiting when the peer restarted, and then asked it together. Asked at once, it serves them as they arrive.
+  If that fills its link, its claims are omitted, and pending for that reason.
+- **The 10 s of a sync's holds ran on during its window**, so none was left when the peer returned. They now start again, once.
+- **A starting peer blocks a sync for 16 s**, which counted from the sync's start. After a hold of 10 s, the peer had 6 s to become ready.
+  The syncs that waited for it asked it directly every 2 s, and never learned that its claim was pending. They now ask a busy listed entry too.
+
+| option | result |
+|---|---|
+| Draw again once most monitors mark every omitted peer | Not built. It would end a held sync after about 5 s instead of 9 s. But promise 1 would no longer hold for an asked peer regardless of the monitors, and the two draws' risks add up, so every sync would have to draw 9 peers. |
+| Controls as relay requests at a peer that is the entry | In the model, the p99 after a long outage rose from 8 to 15 s, and one sync of 650 refused. Provers are equally loaded, so it moves no load. Taken back. |
+| Skip a *down* peer whose claim stays pending | Not built. One hostile entry could then hide the heavier side of a partition. |
+| Pauses of 2.5 s in each 10 s, with or without restarted attempts; a third of the repeated datagrams | The model's node stayed down for 3 seeds of 3. A closed connect gives a window of 11 s, which outlasts the period. |
+| Delete `backoff.rs` | The model does not notice: 5,570 to 8,660 verified a second under power losses, against 5,560 to 8,600. Its pause was measured on starved real nodes, and that was not repeated, so it stays. Syncs with a listed entry and a floor no longer use it. |
+
 ## What remains, in order
 
-1. **A long outage without monitors.** In the model, receiving takes precedence over all work, so the attempts keep a returned node from giving the one reply that would start the marks.
-   `a_node_serves_again_after_a_long_outage` fails. Let an attempt under load ask its entry again every 2 s, so that it can be held, and then repeat the pauses above. First check on separate machines whether a real node stays silent.
-2. **Overlapping faults on one saturated core** ([L16](bugs/l16-slow-recovery-after-faults.md)). The drops now end after 40 s, but the queue of tickets drains too slowly.
-3. **Controls still go to peers**, over TCP at first if only an entry has answered by datagram. They were the 42 packets above. Let a listed entry's answers count in `Timeouts::record_control` once the sync has a floor,
-   and put it first in `controls::list_machines`. Without a floor, a firewall that passes only the entry would let it hide the honest peer.
-4. **After a crash, held syncs wait for the mark's 8 s and then for a window.** With monitors, option 3 would end that when the peer is marked.
-5. **A peer with several machines gets every sync's request at each**, and a dead replica a full attempt. That needs a relay request for one machine's claim. Known tips are not relayed either.
-6. **Sends and the confirmations of recent payments go to the peers**, whose tickets admit them. [Polls and other proofs](polls.md) go to the listed entries.
-7. **The models** have no packet limit for each node, no monitors, no listed entries and no phones with an old list.
+1. **A long outage without monitors.** A real node whose link gets about twice its limit recovers after an outage of 15 s. At 16 times it does not: `events entries --events crash-peer` had 4,064 refusals.
+   In the model, receiving takes precedence over all work, so `a_node_serves_again_after_a_long_outage` fails at twice the limit.
+   The relays need a sign of life that the flood cannot drop, such as the returned node's own requests.
+2. **Every sync sends one datagram to a *down* peer that its relay does not hear.** That exceeds one core from 23,000 syncs a second on, and delays the peer's return.
+3. **Overlapping faults on one saturated core** ([L16](bugs/l16-slow-recovery-after-faults.md)). The drops now end after 40 s, but the queue of tickets drains too slowly.
+4. **A peer with several machines gets every sync's request at each**, and a dead replica a full attempt. That needs a relay request for one machine's claim. Known tips are not relayed either.
+5. **Sends and the confirmations of recent payments go to the peers**, whose tickets admit them. [Polls and other proofs](polls.md) go to the listed entries.
+6. **The models** have no packet limit for each node, no monitors, no listed entries and no phones with an old list.

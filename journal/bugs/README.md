@@ -198,6 +198,8 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [l11-new-list-collapses-network](l11-new-list-collapses-network.md) | L11: publishing a list collapsed the network |
 | [l12-sync-stops-sending](l12-sync-stops-sending.md) | L12: a sync stopped sending when all peers were marked |
 | [l13-drains-halve-capacity](l13-drains-halve-capacity.md) | L13: two drains give healthy peers marks of 10 minutes |
+| [l19-crash-collapses-peers-behind-entries](l19-crash-collapses-peers-behind-entries.md) | L19: a crash or a drain of one peer overloaded the peers behind entries |
+| [l20-dead-entry-hides-next-ticket](l20-dead-entry-hides-next-ticket.md) | L20: a sync whose entry died during its wait did not report its next ticket |
 | [l16-slow-recovery-after-faults](l16-slow-recovery-after-faults.md) | L16: slow recovery after overlapping faults (open) |
 | [o1-replica-seed](o1-replica-seed.md) | O1: a replica ignored its seed |
 | [o2-backup-without-key](o2-backup-without-key.md) | O2: a backup without a usable key passed |

@@ -393,6 +393,29 @@ fn a_sync_whose_entry_dies_during_its_wait_draws_with_the_marks() {
 }
 
 #[test]
+fn a_sync_whose_entry_dies_during_its_wait_reports_its_next_ticket() {
+    let dying_peer = build_queueing_peer(15).add_partition(Duration::from_secs(5)..Duration::from_secs(1000));
+    let live_peer = SimulatedPeer::from_queue(&HONEST, |now, _| {
+        Duration::from_secs(if now.as_secs() < 5 { 15 } else { 60 }).saturating_sub(now)
+    });
+    let records = run_syncs([vec![dying_peer; 2], vec![live_peer; LIST_LENGTH - 2]].concat(), 60, |setup| {
+        *setup = setup.clone().with_monitors(&HONEST);
+        setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys.extend([0, 1]));
+    });
+    let records = Vec::from_iter(
+        records.iter().filter(|record| record.peers[..2].iter().any(|own| own.datagrams.len() > 2)),
+    );
+    assert!(!records.is_empty(), "no sync had a dying entry");
+    for record in records {
+        assert_refuses(record, "overloaded");
+        let due_time = record.elapsed + record.outcome.retry_after.unwrap();
+        assert!(due_time.abs_diff(Duration::from_secs(60)) < to_duration(200), "{due_time:?}");
+        let live_count: usize = record.peers[2..].iter().map(|peer| peer.datagrams.len()).sum();
+        assert!(live_count <= 3 && count_connects(record) == 0, "{live_count} datagrams");
+    }
+}
+
+#[test]
 fn monitors_let_a_sync_name_a_staller_behind_tickets_on_a_busy_network() {
     let false_claim = build_false_claim(&HONEST, 3000, 2.0);
     let staller = SimulatedPeer::from_queue(&false_claim, |_, _| Duration::from_secs(900));

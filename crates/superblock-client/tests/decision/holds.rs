@@ -211,3 +211,20 @@ fn a_full_attempt_asks_the_entry_again_for_the_claim() {
         assert!(!record.peers[0].claims.is_empty(), "seed {}", setup.seed);
     }
 }
+
+/// The relay says that the claim is pending until 8 s and from 10.5 s on. The peer's first window would close before it answers.
+#[test]
+fn a_peer_that_returns_during_its_full_attempt_is_held_again() {
+    let peer = SimulatedPeer::from_prover(&HONEST).alter_datagrams(|context, request, actions| {
+        // The simulated relay finds the marks with this nonce, for a time 8 s earlier.
+        let is_probe = matches!(request, DatagramRequest::Claim { nonce, .. } if *nonce == [0; 16]);
+        let end = to_duration(if is_probe { 2500 } else { 15_000 });
+        if (FAULT_TIME..end).contains(&context.now) { Vec::new() } else { actions }
+    });
+    let peer = SimulatedPeer { connect_delay: Duration::from_secs(60), ..peer };
+    for setup in set_up_syncs(&[peer], &[create_busy_node()]) {
+        let record = setup.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert!(!record.peers[0].claims.is_empty(), "seed {}", setup.seed);
+    }
+}

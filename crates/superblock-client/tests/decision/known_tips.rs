@@ -287,6 +287,16 @@ fn a_congested_sync_asks_a_starting_peer_again() {
 }
 
 #[test]
+fn a_hold_does_not_shorten_the_wait_for_a_starting_peer() {
+    let peer = create_unready_peer(HONEST_HEIGHT - 1, vec![KnownTip::UNHEARD], to_duration(19_000));
+    let peer = peer.add_outage(to_duration(50)..to_duration(9000));
+    for mut setup in set_up_both_clients([vec![peer], list_peers(&HONEST, 7)].concat()) {
+        setup.entries = vec![SimulatedPeer::from_prover(&HONEST).add_overload_marks()];
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+}
+
+#[test]
 fn a_starting_machine_with_a_ready_replica_blocks_no_sync() {
     let starting = create_catching_up_peer(0, vec![KnownTip::UNHEARD]);
     let peer = SimulatedPeer { replicas: list_peers(&HONEST, 1), ..starting };

@@ -11,7 +11,7 @@
 //! | the claim of a *down* peer | the first relay request is open, or it is pending |
 //! | the rounds about a new block | most peers lack that block too |
 //!
-//! Nobody can verify those reasons. So all holds of a sync end together after [`HOLD_DURATION`], and a second entry is asked
+//! Nobody can verify those reasons. So all holds of a sync end together after [`HOLD_DURATION`], which starts again once if a peer returns during its attempt, and a second entry is asked
 //! meanwhile. A held request runs no timer, so a hold can delay a timeout but never cause one.
 
 use std::{collections::BTreeSet, time::Duration};
@@ -19,8 +19,11 @@ use std::{collections::BTreeSet, time::Duration};
 use superblock_verifier::{ClaimKind, Endpoint, PeerIndex, RequestId, TipIndex};
 use superblock_wire::relay::PENDING_DURATION;
 
-use super::state::{Purpose, SyncState};
-use crate::scheduler::{Need, Priority, Scheduler};
+use super::state::{HoldStage, Purpose, SyncState};
+use crate::{
+    requests::Entry,
+    scheduler::{Need, Priority, Scheduler},
+};
 
 /// A relay starts a batch at this interval, and then waits for a silent peer for at most 400 ms.
 pub(super) const BATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -56,17 +59,65 @@ pub(super) fn compute_retry_delay(answer_count: u32) -> Duration {
 }
 
 impl SyncState {
+    /// Returns whether `entry` has lost a request with its due ticket, and answered none. It may have died during the wait.
+    pub(super) fn ignores_ticket(&self, entry: Endpoint) -> bool {
+        let mut requests =
+            self.table.entries().iter().filter(|(_, own)| own.endpoint == entry && own.is_sent());
+        self.table.get_machine(entry).queued_at.is_some() && requests.any(|(id, _)| !self.is_in_flight(*id))
+    }
+
     /// Returns false once the sync has used up its time for holds.
     pub(super) fn may_hold(&self) -> bool {
         self.hold_times.end.is_none_or(|time| self.now() < time) && !self.is_flooded()
     }
 
-    /// Records that this step holds a request. The hold leaves time for a window, and takes at most half of the rest.
-    pub(super) fn record_hold(&mut self, scheduler: &mut Scheduler) {
+    /// Returns the end of a hold that starts now. It leaves time for a window, and takes at most half of the rest.
+    fn compute_hold_end(&self) -> Duration {
         let window = self.evidence().policy().claim_timeout;
         let reserved_time = self.clock().elapsed().saturating_add(window).saturating_add(window / 4);
-        let end = self.now() + HOLD_DURATION.min(self.options.deadline.saturating_sub(reserved_time) / 2);
+        self.now() + HOLD_DURATION.min(self.options.deadline.saturating_sub(reserved_time) / 2)
+    }
+
+    /// Returns the most time that holds have added to the sync.
+    pub(in crate::sync) fn get_hold_allowance(&self) -> Duration {
+        HOLD_DURATION
+            * (u32::from(self.hold_times.end.is_some())
+                + u32::from(self.hold_times.stage == HoldStage::Second))
+    }
+
+    /// Records that this step holds a request.
+    pub(super) fn record_hold(&mut self, scheduler: &mut Scheduler) {
+        let end = self.compute_hold_end();
         scheduler.wake_at(*self.hold_times.end.get_or_insert(end));
+    }
+
+    /// Starts a second hold if a peer of `ids` has returned, after the first hold had ended early. A peer that has started anew needs
+    /// that time to become ready.
+    fn resume_holds(&mut self, ids: &[RequestId]) {
+        let requests = ids.iter().map(|id| &self.table.entries()[id]);
+        let is_pending = |entry: &Entry| self.list_pending_relays(entry.endpoint.peer).next().is_some();
+        let has_pending = requests.clone().any(is_pending);
+        let has_attempt = requests.clone().any(|entry| entry.first_attempt_at.is_some());
+        let is_early = self.hold_times.end.is_some_and(|time| self.now() < time);
+        match self.hold_times.stage {
+            HoldStage::First if is_early && has_attempt && !has_pending => {
+                self.hold_times.stage = HoldStage::Interrupted
+            }
+            HoldStage::Interrupted if has_pending => {
+                (self.hold_times.end, self.hold_times.stage) =
+                    (Some(self.compute_hold_end()), HoldStage::Second)
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the peers that have named known tips, and have not been ready since.
+    fn list_starting_peers(&self) -> impl Iterator<Item = PeerIndex> {
+        self.evidence().list_drawn_peers().map(|(peer, _)| peer).filter(|peer| {
+            let mut claims = self.evidence().list_peer_claims(*peer);
+            claims.clone().any(|claim| !claim.known_tips.is_empty())
+                && claims.all(|claim| claim.ready_request.is_none())
+        })
     }
 
     /// Returns the relays that say that the claim of `peer` is pending, and that serve many wallets.
@@ -115,13 +166,14 @@ impl SyncState {
             && !self.table.prefers_stream(entry)
     }
 
-    /// Returns the silent peers whose full attempts are under way.
+    /// Returns the peers whose full attempts are under way, and could end with a relayed claim.
     pub(super) fn list_attempted_peers(&self) -> BTreeSet<PeerIndex> {
         let attempts = self.list_requests().filter(|(id, entry, purpose)| {
+            let peer = &self.evidence().nodes()[entry.endpoint.peer];
             matches!(purpose, Purpose::Claim(_))
                 && entry.first_attempt_at.is_some()
                 && self.verifier.timeouts().estimate_expiry(*id).is_some()
-                && !self.evidence().nodes()[entry.endpoint.peer].has_answered()
+                && (!peer.has_answered() || peer.windows.len() == 1)
         });
         attempts.map(|(_, entry, _)| PeerIndex(entry.endpoint.peer)).collect()
     }
@@ -181,6 +233,7 @@ impl Holds {
         ids: &mut Vec<RequestId>,
     ) -> bool {
         let entries = Vec::from_iter(state.list_entries().filter(|entry| state.has_room(*entry)));
+        state.resume_holds(ids);
         let pending_ids = Vec::from_iter(ids.extract_if(.., |id| state.is_pending_claim(*id)));
         // The attempts of many syncs may be what keeps a live peer from answering, so their time must not count.
         for id in &pending_ids {
@@ -205,12 +258,13 @@ impl Holds {
             state.record_hold(scheduler);
         }
         let is_holding = !peers.is_empty();
-        // With a floor, the control requests ask for these claims.
-        let lacks_controls = |entry: &Endpoint| {
-            state.entries.order.is_listed_entry(*entry) && !state.verifier.timeouts().accepts_controls(*entry)
-        };
-        if entries.first().is_some_and(lacks_controls) {
-            peers.extend(state.list_attempted_peers());
+        let listed_entry = entries.iter().copied().find(|entry| state.entries.order.is_listed_entry(*entry));
+        if let Some(entry) = listed_entry {
+            // With a floor, the control requests ask for these claims.
+            if !state.verifier.timeouts().accepts_controls(entry) {
+                peers.extend(state.list_attempted_peers());
+            }
+            peers.extend(state.list_starting_peers().filter(|_| state.may_be_loaded()));
         }
         let compute_delay =
             |count| if is_holding { compute_retry_delay(count + 1) } else { LONGEST_RETRY_DELAY };
@@ -234,7 +288,9 @@ impl Holds {
         let relays = BTreeSet::from_iter(peers.iter().flat_map(|peer| state.list_pending_relays(peer.0)));
         let pending_entries = Vec::from_iter(entries.iter().copied().filter(|entry| relays.contains(entry)));
         let sources = if pending_entries.is_empty() { &entries } else { &pending_entries };
-        let source = new_entry.unwrap_or(sources[self.request_count as usize % sources.len()]);
+        let source = new_entry
+            .or(listed_entry.filter(|_| !is_holding))
+            .unwrap_or(sources[self.request_count as usize % sources.len()]);
         state.cancel_requests(|_, id, _| Some(id) == self.request);
         let id = state.open_relay_request(source, &peers);
         scheduler.serve_requests(state, Need::new(&[id], Priority::Once));

@@ -154,6 +154,9 @@ impl Dispatcher {
         if let Some((fetch, _)) = &mut self.monitors {
             if entry.is_some() && !fetch.has_finished(state, &mut self.scheduler, latest_time) {
                 fetch.send_requests(state, &mut self.scheduler);
+                if entry.is_some_and(|entry| state.ignores_ticket(entry)) {
+                    self.admission = Some(Admission::Pending);
+                }
                 return Preparation::Wait;
             }
             fetch.reject_silent_entries(state);

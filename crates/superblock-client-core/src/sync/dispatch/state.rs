@@ -122,11 +122,21 @@ pub(super) enum Load {
     Reported,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum HoldStage {
+    #[default]
+    First,
+    /// A full attempt has begun before the end of the first hold.
+    Interrupted,
+    Second,
+}
+
 /// The times of a sync's holds, in link time.
 #[derive(Debug, Default)]
 pub(super) struct HoldTimes {
     /// Set by the first hold.
     pub(super) end: Option<Duration>,
+    pub(super) stage: HoldStage,
     /// Set by the first hold for a *down* peer.
     pub(super) down_peer_end: Option<Duration>,
 }

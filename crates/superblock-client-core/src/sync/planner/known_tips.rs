@@ -70,7 +70,9 @@ impl Planner<'_> {
         };
         self.plan.blocker = Some(reason.clone());
         // A node waits for up to 12 s for a seed that withholds its blocks, and must then be asked again.
-        if self.state.now() >= (self.get_blocker_timeout() / 3).saturating_mul(4) {
+        if self.state.now().saturating_sub(self.state.get_hold_allowance())
+            >= (self.get_blocker_timeout() / 3).saturating_mul(4)
+        {
             return Halt::Refuse(reason);
         }
         self.plan.known_tip_peers.clone_from(&peers);

@@ -9,11 +9,15 @@ use superblock_wire::{
     datagram::{CHUNK_LENGTH, LARGE_CHUNK_LENGTH, SignedClaim, Subject, TailRequest},
     encode,
     message::{ShortHash, shorten_hash},
-    relay::{MAXIMUM_RELAYED_PEERS, RelayBatch, RelayedClaims, shorten_key},
+    relay::{
+        MAXIMUM_RELAYED_PEERS, MONITORED_PENDING_DURATION, PENDING_DURATION, RelayBatch, RelayedClaims,
+        shorten_key,
+    },
 };
 use tokio::time::{Instant, sleep};
 
 use super::{QueuedRequest, Statement};
+use crate::peer_list::Role;
 use crate::server::{Server, source::NodeSource};
 
 /// The time between two groups of answers that are spread.
@@ -179,9 +183,16 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
     let status = server.admission.get_status();
     let has_many_wallets =
         status.is_busy || status.hello_rate >= server.limits.relay_pending_hello_rate.into();
+    let has_monitors = directory.list_role(Role::Monitor).next().is_some();
+    let duration = if has_monitors { MONITORED_PENDING_DURATION } else { PENDING_DURATION };
     let is_pending = (0..is_named.len()).map(|signer| {
         let peer = peers.get(signer).filter(|_| has_many_wallets && is_named[signer]);
-        peer.map_or((false, false), |peer| (peer.is_alive(), status.is_busy && !peer.stays_unready()))
+        peer.map_or((false, false), |peer| {
+            (
+                peer.list_machines().any(|machine| machine.has_replied_within(duration)),
+                peer.list_machines().any(|machine| machine.has_recovered_within(PENDING_DURATION)),
+            )
+        })
     });
     let liveness =
         Arc::new(Liveness { is_pending: is_pending.collect(), local_claim: (local_claim, details) });

@@ -48,6 +48,8 @@ struct MachineState {
     cookie: Cookie,
     request_time: Option<Instant>,
     answer_time: Option<Instant>,
+    /// The time of the last answer that has followed [`MAXIMUM_TIMEOUT_COUNT`] timeouts.
+    recovery_time: Option<Instant>,
     /// The timeouts since the last answer.
     timeout_count: u8,
     is_unready: bool,
@@ -181,14 +183,19 @@ impl Machine {
         Ok(())
     }
 
-    /// Returns whether it has replied within [`PENDING_DURATION`], if only too late for its batch.
-    pub(super) fn is_alive(&self) -> bool {
+    /// Returns whether it has replied within `duration`, if only too late for its batch.
+    pub(super) fn has_replied_within(&self, duration: Duration) -> bool {
         let answer_time = self.state.lock().answer_time;
         let late_time = self.late_reply_times.lock().and_then(|(first_time, last_time)| {
             (last_time < answer_time.unwrap_or(first_time).max(first_time) + LATE_REPLY_DURATION)
                 .then_some(last_time)
         });
-        answer_time.max(late_time).is_some_and(|time| time.elapsed() < PENDING_DURATION)
+        answer_time.max(late_time).is_some_and(|time| time.elapsed() < duration)
+    }
+
+    /// Returns whether a silence has ended within `duration`, as after a restart.
+    pub(super) fn has_recovered_within(&self, duration: Duration) -> bool {
+        self.state.lock().recovery_time.is_some_and(|time| time.elapsed() < duration)
     }
 
     pub(super) fn has_late_reply(&self) -> bool {
@@ -266,6 +273,9 @@ impl Machine {
         });
         let is_unready = !signed.get_unverified_claim().0.is_ready;
         state.answer_time = Some(Instant::now());
+        if state.timeout_count == MAXIMUM_TIMEOUT_COUNT {
+            state.recovery_time = state.answer_time;
+        }
         state.last_claim = Some(signed.get_unverified_claim());
         *state =
             MachineState { cookie, timeout_count: 0, is_unready, round_trip: Some(round_trip), ..*state };

@@ -13,7 +13,6 @@ use superblock_net::dial;
 use superblock_wire::{
     PeerAddress, PublicKey, SigningKey,
     datagram::{Nonce, PeerAuthenticator, Subject},
-    relay::PENDING_DURATION,
 };
 use tokio::{
     sync::{Notify, watch},
@@ -68,8 +67,6 @@ struct ResolvedMachines {
 struct Outcomes {
     answered: Option<Instant>,
     timed_out: Option<Instant>,
-    /// That of the first of the unready answers since the last ready one, or since a long silence.
-    first_unready: Option<Instant>,
     /// With the local tip of that time.
     last_statement: Option<(Statement, BlockReference)>,
     /// The time and the work of the oldest claim that the node had not reached at the last statement.
@@ -87,11 +84,6 @@ impl Outcomes {
             self.oldest_heavier_claim.filter(|(_, work)| self.is_responsive() && *work > local_tip.work);
         self.oldest_heavier_claim =
             (work > local_tip.work).then(|| older_claim.unwrap_or((Instant::now(), work)));
-        let earlier_time = self
-            .first_unready
-            .filter(|_| self.answered.is_some_and(|time| start_time < time + PENDING_DURATION));
-        self.first_unready =
-            (!statement.get_unverified_claim().0.is_ready).then(|| earlier_time.unwrap_or(start_time));
         self.answered = Some(start_time).max(self.answered);
         self.last_statement = Some((statement, local_tip));
     }
@@ -161,16 +153,6 @@ impl Peer {
     /// Returns whether a batch should wait for this peer's statement.
     pub(super) fn is_responsive(&self) -> bool {
         self.signing_key.is_some() && self.outcomes.lock().is_responsive()
-    }
-
-    /// Returns whether an omitted claim of this peer is [pending](PENDING_DURATION).
-    pub(super) fn is_alive(&self) -> bool {
-        self.list_machines().any(|machine| machine.is_alive())
-    }
-
-    /// Returns whether it has been unready for longer than a restart takes.
-    pub(super) fn stays_unready(&self) -> bool {
-        self.outcomes.lock().first_unready.is_some_and(|time| time.elapsed() >= PENDING_DURATION)
     }
 
     /// Returns how long a batch waits for it. The replies of a flooded machine wait in its link's queue, and each relayed one spares

@@ -82,9 +82,8 @@ async fn only_a_claim_of_an_adjacent_block_is_requested_again_and_not_for_ever()
 
 #[tokio::test]
 async fn an_omitted_claim_is_pending_only_after_a_recent_reply_however_late() {
-    let relay_timeout = Duration::from_millis(200);
-    let relay =
-        Fixture::start(ServerLimits { relay_timeout, relay_pending_hello_rate: 0, ..create_limits() });
+    let (relay, relay_timeout) =
+        (Fixture::start(create_marking_limits()), create_marking_limits().relay_timeout);
     let (dead, late) = (MockMachine::start(&relay, 1).await, MockMachine::start(&relay, 2).await);
     dead.set_reaction(Reaction::Ignore);
     late.set_reaction(Reaction::AnswerAfter(4 * relay_timeout));
@@ -97,6 +96,49 @@ async fn an_omitted_claim_is_pending_only_after_a_recent_reply_however_late() {
     wait_until(async || fetch_marks().await == [false, true]).await;
     late.set_reaction(Reaction::Ignore);
     wait_until(async || fetch_marks().await == [false, false]).await;
+}
+
+async fn fetch_pending_mark(relay: &Fixture, peer: &PeerAddress) -> (usize, bool) {
+    let reply: RelayedClaims = decode(&fetch_body(relay, &create_request(&[peer])).await).unwrap();
+    (reply.list_claims().count(), reply.is_pending(0))
+}
+
+fn create_marking_limits() -> ServerLimits {
+    ServerLimits { relay_timeout: Duration::from_millis(200), relay_pending_hello_rate: 0, ..create_limits() }
+}
+
+#[tokio::test]
+async fn an_unready_claim_is_pending_after_a_silence() {
+    let relay = Fixture::start(create_marking_limits());
+    let machine = MockMachine::start(&relay, 1).await;
+    machine.set_reaction(Reaction::AnswerUnready);
+    set_peers(&relay, &[&machine.address]).await;
+    for (reaction, expected) in [
+        (Reaction::AnswerUnready, (1, false)),
+        (Reaction::Ignore, (0, true)),
+        (Reaction::AnswerUnready, (1, true)),
+    ] {
+        machine.set_reaction(reaction);
+        wait_until(async || fetch_pending_mark(&relay, &machine.address).await == expected).await;
+    }
+}
+
+#[tokio::test]
+async fn the_claim_of_a_dead_peer_is_pending_for_less_time_if_the_list_has_monitors() {
+    let relays = [(); 2].map(|()| Fixture::start(create_marking_limits()));
+    let (machine, monitor) =
+        (MockMachine::start(&relays[0], 1).await, MockMachine::start(&relays[0], 2).await);
+    let other_machine = MockMachine::start(&relays[1], 1).await;
+    let roles = superblock_wire::Roles { monitors: vec![monitor.address.clone()], entries: Vec::new() };
+    let network = NetworkFile { roles, ..NetworkFile::new(relays[0].consensus.clone()) };
+    relays[0].node.peer_list().set_configured_peers(&network, std::slice::from_ref(&machine.address));
+    set_peers(&relays[1], &[&other_machine.address]).await;
+    for (relay, machine) in relays.iter().zip([&machine, &other_machine]) {
+        wait_until(async || fetch_pending_mark(relay, &machine.address).await == (1, false)).await;
+        machine.set_reaction(Reaction::Ignore);
+    }
+    wait_until(async || fetch_pending_mark(&relays[0], &machine.address).await == (0, false)).await;
+    assert_eq!(fetch_pending_mark(&relays[1], &other_machine.address).await, (0, true));
 }
 
 #[tokio::test]
