@@ -13,7 +13,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 3. **How claims travel.** [transport](transport.md), [datagram-claims](datagram-claims.md), [relayed-claims](relayed-claims.md), [relay-capacity](relay-capacity.md),
    [packets](packets.md), [fork-capacity](fork-capacity.md), and [entries](entries.md) for wallets behind firewalls.
 4. **Overload.** [admission](admission.md) is the node's design, and [scheduler](scheduler.md) the wallet's. [overload](overload.md) has the admission designs that failed, and [l1-lasting-collapse](bugs/l1-lasting-collapse.md) the retry rules.
-   [node-scheduler](node-scheduler.md) divides a node's time. [time-breakdown](time-breakdown.md) measures 2 million phones.
+   [node-scheduler](node-scheduler.md) divides a node's time. [time-breakdown](time-breakdown.md) measures 2 million phones, and [referrals](referrals.md) spreads them.
 5. **The node.** [storage](storage.md), [readiness-by-proof](readiness-by-proof.md), [range-table](range-table.md), [peer-network](peer-network.md),
    [transaction-relay](transaction-relay.md), [fair-pool](fair-pool.md), [backup](backup.md).
 6. **The wallet.** [wallet-api](wallet-api.md), [payments](payments.md), [sends](sends.md), [queries-on-the-scheduler](queries-on-the-scheduler.md), [wallet-state](wallet-state.md), [signed-lists](signed-lists.md),
@@ -95,6 +95,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [range-table](range-table.md) | One table of requested ranges | |
 | [readiness](readiness.md) | When a node vouches for its tip | partly: [readiness-by-proof](readiness-by-proof.md) |
 | [readiness-by-proof](readiness-by-proof.md) | Auditing a heavier claim, and the start with an old disk | |
+| [referrals](referrals.md) | Referrals, and how full the calendar may be | |
 | [relay-capacity](relay-capacity.md) | The capacity of relayed claims | |
 | [relay-carrier](relay-carrier.md) | The carrier of relayed claims | |
 | [relay-load](relay-load.md) | Relayed claims on separate machines | partly: [relay-capacity](relay-capacity.md) |

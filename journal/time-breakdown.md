@@ -194,6 +194,37 @@ Each run lasts 10 s, with a timeout of 10 s. A cell has the p99 in seconds, and 
 2. **Provers are 26 to 31% idle.** The gate books low, because overbooking collapsed the network. That slack is about half of the gap to the limit.
 3. **Phones do not move to a shorter queue,** which is the other half. Later hellos cost more than they gained.
 
+## Release 0.5.0 with the default timeout
+
+One run, with 48 generators. [holds](holds.md) has the pause of one prover on the same machines.
+
+Two million phones arrive in 20 s at 20 provers with monitors. Apps retry after `retry_after_ms`, up to three times.
+
+**All verified in the end, with no wrong tip, but there were 1.06 million `overloaded` refusals. The median was 45 s and the p99 94 s. The last phone finished after 123 s.**
+
+**The limit.** These provers handled 14,800 packets a second while 65% busy, so 22,800 at most. A sync has 14.2 packets. Two million need 62 s, which makes 42 s the least p99.
+
+| phase | 50% by s | 90% by s | last by s | typical sync s | slowest 1% s |
+|---|---|---|---|---|---|
+| refused attempts, and the wait for a retry | 53.0 | 88.2 | 122.2 | 36.5 | 96.5 |
+| queue | 55.0 | 88.2 | 122.2 | 7.9 | 0.0 |
+| claims | 55.8 | 88.9 | 122.8 | 0.77 | 0.56 |
+| data | 55.8 | 89.0 | 122.8 | 0.04 | 0.01 |
+
+| until 90%, in % of the CPU time | computing | own system calls | tunnel and others | taken by the host | disk | idle |
+|---|---|---|---|---|---|---|
+| 20 provers | 7 | 6 | 40 | 12 | 0 | **35** |
+| 3 monitors | 4 | 2 | 11 | 6 | 0 | 77 |
+| 48 generators | 23 | 5 | 7 | 7 | 0 | 58 |
+
+Thousands verified a second, in steps of 5 s: 2, 8, 6, 10, **6, 13**, 21, 29, 32, 34, 34, 32, 29, 27, 25, 22, 19, 14, 12, 7, 7, 5, 4, 2.
+
+The provers mostly waited, so coordination comes first:
+
+1. **The calendar is empty when the arrivals end.** From 20 to 30 s a prover received 1,300 to 2,500 packets a second, with 1.8 million phones waiting. The full rate came only after 40 s.
+2. **The last phones were last because of their tickets.** Half of the provers had finished after 92 s, 90% after 109 s, and the first after 64 s; their samples end at 110 s. They were idle while others still had queues.
+3. **A sync has 14.2 packets:** 4.8 in and 9.4 out. It makes 1.9 relay requests, because the attestations are a step of their own.
+
 ## The calendar and the tail
 
 **Questions for separate machines.** One machine has no provers of different speeds, and in its model a hello costs as much as any packet. At the real size:

@@ -281,3 +281,5 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [l15-missing-monitor](l15-missing-monitor.md) | L15: a missing monitor doubled a sync's bytes, and moved downloads to the peers |
 | [l50-reorg-after-hello](l50-reorg-after-hello.md) | L50: a reorg after the entry's hello reply cost two round trips |
 | [l51-list-reaches-entries-late](l51-list-reaches-entries-late.md) | L51: entries and monitors got a new list seconds after the peers |
+| [l40-deferral-avalanche](l40-deferral-avalanche.md) | L40: deferred tickets caused more deferrals, on all nodes |
+| [l41-calendar-booked-twice](l41-calendar-booked-twice.md) | L41: a node forgot its calendar during a surge, and booked it again |

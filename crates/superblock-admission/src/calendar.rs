@@ -73,19 +73,12 @@ impl Calendar {
     /// Moves the end of `queue` by the time that `packet_count` takes at `capacity`, and returns the wait before that.
     pub fn book_packets(&mut self, queue: Queue, now: f64, packet_count: f64, capacity: f64) -> f64 {
         let (index, wait) = (queue as usize, self.get_wait(queue, now));
-        // A phone that holds the tickets of several nodes uses one.
-        let duration = self
-            .find_attendance()
-            .filter(|share| *share < HIGH_ATTENDANCE)
-            .map_or(1.0, |share| share.max(LOWEST_EXPECTED_ATTENDANCE))
-            * packet_count
-            / capacity;
         let is_booked = |end_times: &[f64]| end_times.iter().any(|time| *time > now + wait);
         let share = match queue {
             Queue::Heavy | Queue::Dominant if is_booked(&self.end_times[..index]) => HEAVIER_SHARE,
             _ => 1.0,
         };
-        self.end_times[index] = now + MAXIMUM_WAIT.as_secs_f64().min(wait + duration / share);
+        self.end_times[index] = now + MAXIMUM_WAIT.as_secs_f64().min(wait + packet_count / capacity / share);
         if self.slots.is_empty() {
             self.first_index = convert_to_slot(now);
         }
@@ -95,6 +88,12 @@ impl Calendar {
         self.slots.resize(self.slots.len().max(slot_index + 1), 0.0);
         self.slots[slot_index] += packet_count;
         wait
+    }
+
+    /// Returns the part of new tickets that will be used. A phone that holds those of several nodes uses one.
+    pub fn estimate_attendance(&self) -> f64 {
+        let attendance = self.find_attendance().filter(|share| *share < HIGH_ATTENDANCE);
+        attendance.map_or(1.0, |share| share.max(LOWEST_EXPECTED_ATTENDANCE))
     }
 
     fn find_attendance(&self) -> Option<f64> {

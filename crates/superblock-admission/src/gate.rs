@@ -497,7 +497,9 @@ impl Gate {
                 let rate = DEFERRED_SHARE * forecast.capacity;
                 return offset + self.calendar.book_packets(Queue::Deferred, seconds, booked_packets, rate);
             }
-            self.calendar.book_packets(queue, seconds, booked_packets, forecast.get_rate(wait))
+            // Deferred phones fetch second tickets, so in a surge a low attendance is the sign of an overbooking.
+            let attendance = if self.has_surge { 1.0 } else { self.calendar.estimate_attendance() };
+            self.calendar.book_packets(queue, seconds, booked_packets, forecast.get_rate(wait) / attendance)
         });
         if is_admitted {
             self.busy.session_count += f64::from(session.is_none());

@@ -74,7 +74,7 @@ pub(crate) struct EntrySearch {
     greeting_count: usize,
     /// The witnesses that have confirmed a wait beyond the deadline.
     witness_count: usize,
-    /// The shortest wait among the load reports that have replaced a hello.
+    /// The shortest wait among the load reports that have replaced a hello since the last confirmed wait.
     shortest_report: Duration,
     /// Those of the peers.
     signing_keys: Vec<Option<SigningKey>>,
@@ -245,8 +245,10 @@ impl EntrySearch {
         if due_time - queued_at > SECOND_HELLO_WAITS[1] {
             table.budget().bucket.record_overload(table.budget().start_time + now);
             if !is_confirmed {
-                // A machine that has ignored a further hello has half of this wait.
-                let wait = self.shortest_report.min((due_time - queued_at) / 2);
+                // A machine that has ignored a further hello has at least half of this wait.
+                let divisor = if self.hello_ids.is_empty() { 1 } else { 2 };
+                let wait = std::mem::replace(&mut self.shortest_report, Duration::MAX)
+                    .min((due_time - queued_at) / divisor);
                 table.confirm_wait(due_time, due_time.max(queued_at + REPORT_FACTOR * wait + REPORT_LAG));
             }
         }

@@ -323,7 +323,7 @@ fn a_further_wait_that_the_witnesses_have_confirmed_costs_at_most_one_hello_with
         (30, 5000, (Admission::Queued { due_time: due_time(5000) }, vec![])),
         (30, 10_000, (Admission::Queued { due_time: due_time(10_000) }, vec![true])),
         (30, 20_000, (Admission::Overloaded { due_time: due_time(20_000) }, vec![true])),
-        (30, 30_000, (Admission::Pending, vec![false, false])),
+        (30, 70_000, (Admission::Pending, vec![false, false])),
         (8, 5000, (Admission::Queued { due_time: due_time(5000) }, vec![true])),
     ] {
         let mut driver = Driver::new(TrafficBudget::default());
