@@ -102,6 +102,8 @@ Each figure is one run, beside compilers. Packets are those of the worst second,
 |---|---|
 | Draw again once most monitors mark every omitted peer | Not built. It would end a held sync after about 5 s instead of 9 s. But promise 1 would no longer hold for an asked peer regardless of the monitors, and the two draws' risks add up, so every sync would have to draw 9 peers. |
 | Controls as relay requests at a peer that is the entry | In the model, the p99 after a long outage rose from 8 to 15 s, and one sync of 650 refused. Provers are equally loaded, so it moves no load. Taken back. |
+| Hold a *down* peer for 4 s instead of 1.2 s | It served again after 10 s in one run, and not in the other. Every sync would pay for a hostile one. |
+| A relay waits for a peer that has missed a batch but replied within 1 s | One run: it served 10 s after the drain, and never after the power loss. Not kept. |
 | Skip a *down* peer whose claim stays pending | Not built. One hostile entry could then hide the heavier side of a partition. |
 | Pauses of 2.5 s in each 10 s, with or without restarted attempts; a third of the repeated datagrams | The model's node stayed down for 3 seeds of 3. A closed connect gives a window of 11 s, which outlasts the period. |
 | Delete `backoff.rs` | The model does not notice: 5,570 to 8,660 verified a second under power losses, against 5,560 to 8,600. Its pause was measured on starved real nodes, and that was not repeated, so it stays. Syncs with a listed entry and a floor no longer use it. |
@@ -111,7 +113,8 @@ Each figure is one run, beside compilers. Packets are those of the worst second,
 1. **A long outage without monitors.** A real node whose link gets about twice its limit recovers after an outage of 15 s. At 16 times it does not: `events entries --events crash-peer` had 4,064 refusals.
    In the model, receiving takes precedence over all work, so `a_node_serves_again_after_a_long_outage` fails at twice the limit.
    The relays need a sign of life that the flood cannot drop, such as the returned node's own requests.
-2. **Every sync sends one datagram to a *down* peer that its relay does not hear.** That exceeds one core from 23,000 syncs a second on, and delays the peer's return.
+2. **Every sync sends one datagram to a *down* peer that its relay does not hear.** That exceeds one core from 23,000 syncs a second on, so the returned peer often stays overloaded and marked (L32).
+   The syncs that drew it before the mark add their attempts, and up to 3 of a run still refuse.
 3. **Overlapping faults on one saturated core** ([L16](bugs/l16-slow-recovery-after-faults.md)). The drops now end after 40 s, but the queue of tickets drains too slowly.
 4. **A peer with several machines gets every sync's request at each**, and a dead replica a full attempt. That needs a relay request for one machine's claim. Known tips are not relayed either.
 5. **Sends and the confirmations of recent payments go to the peers**, whose tickets admit them. [Polls and other proofs](polls.md) go to the listed entries.

@@ -12,3 +12,5 @@ Found by a model that wrote the `events` benchmark and none of the holds.
 `a_hold_does_not_shorten_the_wait_for_a_starting_peer`, `an_unready_claim_is_pending_after_a_silence`, `the_claim_of_a_dead_peer_is_pending_for_less_time_if_the_list_has_monitors`.
 
 **Cost.** Behind a firewall that passes only a listed entry, an attested sync closes its windows, so only the floor protects it. A hostile entry or peer can cause a second hold of 10 s.
+
+**Open.** The returned peer itself often stays overloaded: L32.
