@@ -87,6 +87,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [peer-network](peer-network.md) | A network of 1,000 nodes | |
 | [performance-0.2](performance-0.2.md) | The figures of 0.2.0 | [relay-load](relay-load.md) |
 | [pool-journal](pool-journal.md) | Keeping accepted transactions through a crash | |
+| [single-events](single-events.md) | Single events at the documented sizing, with a packet limit for each node | |
 | [population-model](population-model.md) | Overload on a virtual clock | |
 | [promise-check-0.5](promise-check-0.5.md) | Checking the promises of 0.5 on real processes | |
 | [prover-speed](prover-speed.md) | Prover CPU per sync | |

@@ -118,4 +118,3 @@ Each figure is one run, beside compilers. Packets are those of the worst second,
 3. **Overlapping faults on one saturated core** ([L16](bugs/l16-slow-recovery-after-faults.md)). The drops now end after 40 s, but the queue of tickets drains too slowly.
 4. **A peer with several machines gets every sync's request at each**, and a dead replica a full attempt. That needs a relay request for one machine's claim. Known tips are not relayed either.
 5. **Sends and the confirmations of recent payments go to the peers**, whose tickets admit them. [Polls and other proofs](polls.md) go to the listed entries.
-6. **The models** have no packet limit for each node, no monitors, no listed entries and no phones with an old list.

@@ -38,8 +38,8 @@ struct WaitingPhone {
     route: Route,
     subject: Subject,
     nonce: Nonce,
-    /// The named nodes, in the order of the request.
-    nodes: Vec<usize>,
+    /// The named nodes that the relay's list has, each after its position in the request.
+    nodes: Vec<(usize, usize)>,
 }
 
 struct Batch {
@@ -89,7 +89,9 @@ impl Population<'_> {
         route: Route,
         (subject, request): &(Subject, RelayRequest),
     ) {
-        let setup = self.setup;
+        let (setup, now) = (self.setup, self.queue.now);
+        let delisted_node =
+            self.list_times.get(node).filter(|time| **time <= now).map(|_| setup.peers.len() - 1);
         let nodes = request.peers.iter().map(|prefix| {
             let has_prefix = |node: &usize| shorten_key(&setup.get_key_pair(*node).public_key()) == *prefix;
             (0..setup.count_nodes()).find(has_prefix).expect("phones name listed nodes")
@@ -104,7 +106,7 @@ impl Population<'_> {
             route,
             subject: *subject,
             nonce: request.nonce,
-            nodes: nodes.collect(),
+            nodes: nodes.enumerate().filter(|(_, named)| Some(*named) != delisted_node).collect(),
         });
     }
 
@@ -142,8 +144,12 @@ impl Population<'_> {
             RelayEvent::StartBatch => {
                 let phones = mem::take(&mut relay.waiting_phones);
                 let tree = RelayBatch::new(&Vec::from_iter(phones.iter().map(|phone| phone.nonce)));
-                let (root, asked_nodes) =
-                    (tree.root(), BTreeSet::from_iter(phones.iter().flat_map(|phone| phone.nodes.clone())));
+                let (root, asked_nodes) = (
+                    tree.root(),
+                    BTreeSet::from_iter(
+                        phones.iter().flat_map(|phone| phone.nodes.iter().map(|(_, node)| *node)),
+                    ),
+                );
                 for &node in &asked_nodes {
                     self.queue.schedule_event(
                         now + NODE_DELAY,
@@ -191,12 +197,13 @@ impl Population<'_> {
         let Some(Batch { tree, phones, claims, attestations, .. }) = node.relay.batches.get_mut(&root) else {
             return;
         };
-        let is_resolved =
-            |named: &usize| claims.contains_key(named) || node.relay.silent_nodes.contains(named);
+        let is_resolved = |(_, named): &(usize, usize)| {
+            claims.contains_key(named) || node.relay.silent_nodes.contains(named)
+        };
         for (index, WaitingPhone { phone, route, subject, nodes, .. }) in
             phones.extract_if(.., |_, phone| phone.nodes.iter().all(is_resolved))
         {
-            let named_nodes = nodes.iter().enumerate();
+            let named_nodes = nodes.iter().map(|(position, node)| (*position, node));
             let (body, response) = if subject == Subject::Attestation {
                 let named =
                     named_nodes.filter_map(|(position, node)| Some((position, attestations.get(node)?)));

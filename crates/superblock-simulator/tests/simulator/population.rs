@@ -9,7 +9,7 @@ use superblock_simulator::experiments::population::{
     PopulationOptions, PopulationRow, run_population,
 };
 
-const SEEDS: RangeInclusive<u64> = 1..=1;
+const SEEDS: RangeInclusive<u64> = 1..=8;
 /// A p99 at half of the capacity is below this. One simulated packet takes as long as 200 real ones.
 const NORMAL_P99_SECONDS: f64 = 3.0;
 
@@ -86,6 +86,7 @@ fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
 fn assert_target_load_is_served(
     case: PopulationCase,
     phase: (u32, u32),
+    seeds: RangeInclusive<u64>,
     floors: (f64, f64),
     target_load_share: f64,
 ) {
@@ -95,7 +96,7 @@ fn assert_target_load_is_served(
     };
     assert_requirements(
         &create_options(case, &[phase], 200),
-        SEEDS,
+        seeds,
         &[
             ("a share is below its floor", &|rows| has_shares(&rows[0], floors)),
             ("C7a: the model does not carry its target load", &|rows| {
@@ -108,27 +109,45 @@ fn assert_target_load_is_served(
 #[test]
 #[should_panic(expected = "C7a: ")]
 fn an_overload_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(Overload, (30_000, 10), (0.0, 0.99), 0.6);
+    assert_target_load_is_served(Overload, (30_000, 10), SEEDS, (0.0, 0.99), 0.6);
 }
 
 #[test]
+fn a_burst_at_the_target_capacity_causes_no_collapse_with_the_first_seed() {
+    assert_target_load_is_served(Burst, (100_000, 2), 1..=1, (0.0, 0.99), 0.0);
+}
+
+#[test]
+#[should_panic(expected = "L30: ")]
 fn a_burst_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(Burst, (100_000, 2), (0.0, 0.99), 0.0);
+    let requirement = ("L30: syncs of the burst refuse", NO_REFUSAL.1);
+    assert_requirements(&create_options(Burst, &[(100_000, 2)], 200), SEEDS, &[requirement]);
 }
 
 #[test]
+fn power_loss_at_the_target_capacity_causes_no_collapse_with_the_first_seed() {
+    assert_target_load_is_served(PowerLoss, (10_000, 20), 1..=1, (0.4, 0.99), 0.6);
+}
+
+#[test]
+#[should_panic(expected = "L31: ")]
 fn power_loss_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(PowerLoss, (10_000, 20), (0.4, 0.99), 0.6);
+    let requirements: [Requirement; 3] = [
+        NO_REFUSAL,
+        ("the goodput is below its floor", &|rows| compute_load_share(&rows[0]) >= 0.4),
+        ("L31: the power losses take too much of the goodput", NO_COLLAPSE.1),
+    ];
+    assert_requirements(&create_options(PowerLoss, &[(10_000, 20)], 200), SEEDS, &requirements);
 }
 
 #[test]
 fn a_fork_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(Fork, (5000, 15), (0.4, 0.99), 0.6);
+    assert_target_load_is_served(Fork, (5000, 15), SEEDS, (0.4, 0.99), 0.6);
 }
 
 #[test]
 fn a_hostile_source_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(HostileSources, (14_000, 10), (0.0, 0.93), 0.6);
+    assert_target_load_is_served(HostileSources, (14_000, 10), SEEDS, (0.0, 0.93), 0.6);
 }
 
 #[test]
@@ -179,20 +198,20 @@ enum Roles {
 
 const P99_MESSAGE: &str = "the p99 is not normal again";
 
-/// Asserts that an event of `seconds` causes no refusal and overloads no other node. Panics with `p99_message` if it
-/// still has an effect 10 s after its end.
+/// An event overloads no other node and causes no refusal. `p99_message` is that of an effect 10 s after its end.
+fn list_event_requirements(p99_message: &str) -> [Requirement<'_>; 3] {
+    [
+        ("another node was overloaded", &|rows| rows.iter().all(|row| row.dropped_packet_count == 0)),
+        NO_REFUSAL,
+        (p99_message, &|rows| rows[3].p99_seconds < NORMAL_P99_SECONDS),
+    ]
+}
+
 fn assert_event_is_contained(case: PopulationCase, seconds: u32, roles: Roles, p99_message: &str) {
     let (has_monitors, has_entries) = (roles != Roles::Entries, roles != Roles::Monitors);
     let options = create_event_options(case, seconds, if has_entries { 32_000 } else { 6000 });
-    assert_requirements(
-        &PopulationOptions { has_monitors, has_entries, ..options },
-        SEEDS,
-        &[
-            ("another node was overloaded", &|rows| rows.iter().all(|row| row.dropped_packet_count == 0)),
-            NO_REFUSAL,
-            (p99_message, &|rows| rows[3].p99_seconds < NORMAL_P99_SECONDS),
-        ],
-    );
+    let options = PopulationOptions { has_monitors, has_entries, ..options };
+    assert_requirements(&options, SEEDS, &list_event_requirements(p99_message));
 }
 
 #[test]
@@ -238,8 +257,23 @@ fn a_new_list_is_contained_with_monitors() {
 }
 
 #[test]
+#[should_panic(expected = "L33: ")]
+fn a_new_list_is_contained_with_monitors_and_entries() {
+    assert_event_is_contained(
+        NewList,
+        1,
+        Roles::Both,
+        "L33: the downloads of a list take the spare capacity",
+    );
+}
+
+/// Without monitors a phone draws from its old list, and the entries no longer relay the claim of the delisted peer.
+#[test]
+#[should_panic(expected = "L34: ")]
 fn a_new_list_is_contained_with_entries() {
-    for roles in [Roles::Entries, Roles::Both] {
-        assert_event_is_contained(NewList, 1, roles, P99_MESSAGE);
-    }
+    let options = PopulationOptions { has_entries: true, ..create_event_options(NewList, 1, 32_000) };
+    let [(_, is_not_overloaded), (_, has_no_refusal), (_, is_normal)] = list_event_requirements(P99_MESSAGE);
+    let is_contained =
+        |rows: &[PopulationRow]| is_not_overloaded(rows) && has_no_refusal(rows) && is_normal(rows);
+    assert_requirements(&options, SEEDS, &[("L34: phones ask the delisted peer directly", &is_contained)]);
 }
