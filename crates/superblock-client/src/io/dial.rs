@@ -77,7 +77,8 @@ async fn connect_to_peer(
     }
 }
 
-fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
+/// Sets the options of a wallet's connection, for a dialer that binds its own `socket`.
+pub fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
     socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     // Closing sends one reset: it stops a flooding peer at once and leaves no TIME_WAIT entry.
     socket.set_zero_linger()?;

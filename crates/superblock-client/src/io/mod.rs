@@ -28,7 +28,7 @@ mod socks;
 mod tests;
 mod wallet_session;
 
-pub use dial::dial_tcp;
+pub use dial::{configure_socket, dial_tcp};
 pub use failures::is_unreachable;
 pub use session::Session;
 

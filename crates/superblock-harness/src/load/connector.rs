@@ -19,7 +19,7 @@ use futures_util::StreamExt;
 use parking_lot::Mutex;
 use superblock_client::{
     Dialer, Environment, Stream,
-    io::{dial_tcp, is_unreachable},
+    io::{configure_socket, dial_tcp, is_unreachable},
 };
 use superblock_wire::{PeerAddress, PublicKey, decode, encode};
 use tokio::{
@@ -186,6 +186,26 @@ async fn dial_from(source: Option<Ipv4Addr>, address: SocketAddr) -> io::Result<
     };
     let socket = TcpSocket::new_v4()?;
     socket.set_nodelay(true)?;
+    configure_socket(&socket)?;
     socket.bind((source, 0).into())?;
     socket.connect(address).await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// The kernel repeats a FIN and unacknowledged data after the close, which no wallet's connection does.
+    #[tokio::test]
+    async fn a_connection_from_a_chosen_address_ends_with_a_reset() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let mut client = dial_from(Some(Ipv4Addr::LOCALHOST), listener.local_addr().unwrap()).await.unwrap();
+        client.write_u8(1).await.unwrap();
+        let (mut server, _) = listener.accept().await.unwrap();
+        server.read_u8().await.unwrap();
+        drop(client);
+        assert_eq!(server.read_u8().await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
 }
