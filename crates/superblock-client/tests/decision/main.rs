@@ -31,6 +31,7 @@ mod relay_choices;
 mod relayed_claims;
 mod reorg_overload;
 mod rising_claims;
+mod silent_machines;
 mod slow_link;
 mod timely_peers;
 mod traffic_budget;

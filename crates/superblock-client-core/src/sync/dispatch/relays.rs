@@ -39,6 +39,8 @@ struct Relay {
     has_delivered: bool,
     /// Whether its omissions show that those peers are silent.
     is_credible: bool,
+    /// Whether its busy source has answered with at most one claim, and has marked none as pending. It then reaches no peer.
+    is_isolated: bool,
 }
 
 /// How far the relays have got with a claim.
@@ -112,6 +114,9 @@ impl Relay {
         let length = self.claim_ids.iter().filter(|id| !state.is_pending_claim(**id)).count();
         self.has_delivered =
             2 * count > length || (is_busy && 4 * count >= length.max(1)) || last_delivery.is_some();
+        let is_answered = state.get_request(self.id).is_none();
+        self.is_isolated =
+            is_answered && is_busy && !self.has_delivered && count <= 1 && length == self.claim_ids.len();
         self.has_ended = true;
     }
 }
@@ -154,8 +159,8 @@ impl Relays {
         for index in 0..self.relays.len() {
             let (earlier_relays, [relay, ..]) = self.relays.split_at_mut(index) else { break };
             if !relay.has_ended && state.table.entries().get(&relay.id).is_none_or(Entry::has_failed) {
-                state.cancel_requests(|_, id, _| id == relay.id);
                 relay.record_end(state, earlier_relays);
+                state.cancel_requests(|_, id, _| id == relay.id);
             }
             relay.is_credible = relay.has_ended && (!may_be_loaded || relay.has_delivered);
         }
@@ -305,6 +310,7 @@ impl Relays {
                 has_ended: false,
                 has_delivered: false,
                 is_credible: false,
+                is_isolated: false,
             });
             id
         });
@@ -343,7 +349,9 @@ impl Relays {
         let count =
             if state.table.has_fallback_answer() { relays.count() } else { admitted_relays.clone().count() };
         let is_over_limit = count >= REQUEST_LIMIT + 2 * usize::from(suspects_overload(state));
-        !state.has_ticket() && (self.lacks_entries || (is_over_limit && admitted_relays.count() > 0))
+        let has_isolated_source = admitted_relays.clone().any(|relay| relay.is_isolated);
+        !state.has_ticket()
+            && (self.lacks_entries || has_isolated_source || (is_over_limit && admitted_relays.count() > 0))
     }
 
     /// Lets the claims that have found no source go directly, because no further machine becomes an entry.
