@@ -10,7 +10,7 @@ A minute after those faults, 4% and 7% of the syncs verified within 10 s.
 **What remains.** The wallets still send 5 to 7 times their usual packets, and wait in the queue. One node was unready throughout, so each sync that drew it also asked it for its known tips.
 The share of those requests, of the tickets and of the repeated relay requests has not been measured. Relayed known tips are the first thing to try.
 
-**Counted since.** On six cores of a busy machine, 0.5.0 verified 100% in one run, and later builds 74%, 100% and 8%.
+**Counted since.** On six cores of a busy machine, 0.5.0 verified 100% in one run, and later builds 74%, 100%, 8% and 95%.
 
 - During the faults the tunnel carries 45,000 packets a second instead of 8,000. Replacements and the wider draw give most syncs all five dead peers, at about 11 packets each.
 - Each new block makes the relayed claims of a waiting sync lag, so it asks 10 or more live peers directly. The holds end together, which doubles the rate of full attempts.
