@@ -29,7 +29,7 @@ const SECOND_HELLO_WAITS: [Duration; 2] = [Duration::from_millis(900), Duration:
 const REPORT_FACTOR: u32 = 3;
 /// At the start of a surge, a queue grows by seconds after its report.
 const REPORT_LAG: Duration = Duration::from_secs(8);
-/// After a longer further wait that is confirmed, one machine is asked whether it has room.
+/// After a confirmed further wait that is longer, or too late, one machine is asked whether it has room.
 const UNCHECKED_WAIT: Duration = Duration::from_secs(6);
 /// The tickets that show an overload. All four are from hostile entries in 0.3% of the calls.
 const REFUSAL_TICKET_COUNT: usize = 4;
@@ -74,8 +74,8 @@ pub(crate) struct EntrySearch {
     greeting_count: usize,
     /// The witnesses that have confirmed a wait beyond the deadline.
     witness_count: usize,
-    /// The shortest wait among the load reports that have replaced a hello since the last confirmed wait.
-    shortest_report: Duration,
+    /// The waits of the load reports that have replaced a hello since the last confirmed wait.
+    reported_waits: Vec<Duration>,
     /// Those of the peers.
     signing_keys: Vec<Option<SigningKey>>,
     /// The Unix time at the driver's time zero. Without it, no load report counts.
@@ -101,7 +101,7 @@ impl EntrySearch {
             hedge_count: 0,
             greeting_count: 0,
             witness_count: 0,
-            shortest_report: Duration::MAX,
+            reported_waits: Vec::new(),
             signing_keys: list.peers.iter().map(|peer| peer.signing_key).collect(),
             start_unix_time,
             jitter: 1.0,
@@ -196,15 +196,17 @@ impl EntrySearch {
         scheduler.wake_at(timeouts.clock().now() + (due_time - now));
         let ticket_count =
             table.machines().values().filter(|machine| machine.get_due_time(now).is_some()).count();
+        let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
         let is_confirmed = table.is_wait_confirmed(due_time);
         if std::mem::replace(&mut self.due_time, due_time) <= now {
             self.second_hello_count = match is_confirmed {
-                true => SECOND_HELLO_WAITS.len() - usize::from(due_time - now > UNCHECKED_WAIT),
+                true => {
+                    SECOND_HELLO_WAITS.len() - usize::from(due_time > latest_time.min(now + UNCHECKED_WAIT))
+                }
                 false => self.second_hello_count.min(SECOND_HELLO_WAITS.len() - 1),
             };
             self.cancel_hellos(requester);
         }
-        let latest_time = deadline.saturating_sub(SERVICE_DURATION.min(deadline / 4));
         let minimum_wait = (due_time - now).saturating_sub(REPORT_LAG) / REPORT_FACTOR;
         if due_time > latest_time && !is_confirmed {
             let minimum_wait = minimum_wait.max(latest_time.saturating_sub(now) / 4 * 3);
@@ -245,11 +247,20 @@ impl EntrySearch {
         if due_time - queued_at > SECOND_HELLO_WAITS[1] {
             table.budget().bucket.record_overload(table.budget().start_time + now);
             if !is_confirmed {
-                // A machine that has ignored a further hello has at least half of this wait.
-                let divisor = if self.hello_ids.is_empty() { 1 } else { 2 };
-                let wait = std::mem::replace(&mut self.shortest_report, Duration::MAX)
-                    .min((due_time - queued_at) / divisor);
-                table.confirm_wait(due_time, due_time.max(queued_at + REPORT_FACTOR * wait + REPORT_LAG));
+                // Silence confirms nothing, and only long waits of other machines can replace the check before a refusal.
+                let waits = std::mem::take(&mut self.reported_waits);
+                let wait = waits.iter().fold(due_time - queued_at, |shortest, wait| shortest.min(*wait));
+                let limit = match self.hello_ids.is_empty()
+                    && waits.len() + ticket_count > SECOND_HELLO_WAITS.len()
+                {
+                    true if wait >= latest_time / 2 => Duration::MAX,
+                    true => latest_time,
+                    false => Duration::ZERO,
+                };
+                table.confirm_wait(
+                    due_time,
+                    due_time.max(limit.min(queued_at + REPORT_FACTOR * wait + REPORT_LAG)),
+                );
             }
         }
         self.cancel_hellos(requester);
@@ -275,7 +286,7 @@ impl EntrySearch {
         });
         let Some(wait) = wait.filter(|wait| *wait >= minimum_wait) else { return false };
         self.order.record_choice(witness);
-        self.shortest_report = self.shortest_report.min(wait);
+        self.reported_waits.push(wait);
         true
     }
 

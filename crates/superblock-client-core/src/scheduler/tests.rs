@@ -337,6 +337,20 @@ fn a_further_wait_that_the_witnesses_have_confirmed_costs_at_most_one_hello_with
 }
 
 #[test]
+fn silence_and_short_reports_do_not_let_a_further_wait_cause_a_refusal() {
+    for report_seconds in [None, Some(12)] {
+        let mut driver = Driver::new(TrafficBudget::default());
+        driver.seek_entry(100);
+        let entry = driver.answer_hello_with_reports(38_000, |index, keys| {
+            sign_report(keys, report_seconds?).filter(|_| index < 2)
+        });
+        driver.seek_entry(38_000);
+        let (admission, limits) = defer_ticket(&mut driver, entry, 5900);
+        assert_eq!((admission, limits[0]), (Admission::Pending, false), "{report_seconds:?}");
+    }
+}
+
+#[test]
 fn a_retry_keeps_the_confirmation_only_for_a_further_wait() {
     let tickets = Tickets::default();
     let mut driver = Driver::new(TrafficBudget::new(tickets.clone()));
