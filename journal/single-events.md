@@ -41,10 +41,21 @@ A role's column has its machine with the highest peak: the packets before the ev
 | reorg | 0 | 0.62; 1.00; 0.66 | 0 | 0 |  | 5%; 12% | 1%; 1% | 26%; 32% | 0 |  |
 | list | 0 | 0.54; 1.79; 1.33 | inf | 0 |  | 6%; 76% | 1%; 2% | 26%; 65% | 0 | p99 |
 
+A second run of three of those, on a quieter host:
+
+| event | refused | p99 s: before; worst; last | p99 normal after s | serves after s | affected | peer | monitor | entry | violations | missed targets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| drain-peer | 0 | 0.39; 9.08; 0.58 | 1 | 0 | 3%; 112% | 3%; 291% | 1%; 142% | 22%; 48% | 0 | overload |
+| drain-entry | 0 | 0.57; 1.24; 0.57 | 1 | 0 | 26%; 32% | 3%; 11% | 1%; 2% | 23%; 49% | 0 |  |
+| list | 0 | 0.40; 1.03; 0.91 | 4 | 0 |  | 3%; 73% | 1%; 2% | 24%; 66% | 0 |  |
+
+That overload is L35, and is not traced. The syncs of the drain's first 2 s waited 7 s. All peers got 62,000 packets in its fifth second, and the monitors 33,000 in the next.
+
 **The same with 0.5.0.** A peer's pause made 8,144 syncs refuse, its restart 7,875, and a tie 20,839. Other peers got 3.7 to 4.9 times their limit, and none of the three recovered under the load.
 
-**Entries without monitors, for 48,000 a second.** At fe1c1d68, a peer's pause or restart and an entry's pause caused no refusal and no overload. After the last, one window 13 s later had a p99 just over 1 s.
-At b9e4f55e a new list collapsed the peers (L34). The other events ran only at 62984519, without new blocks: a peer's crash or drain collapsed all peers (L10), and an entry's crash, a tie and a reorg met the targets.
+**Entries without monitors, for 48,000 a second.** At fe1c1d68, a peer's pause or restart and an entry's pause or crash caused no refusal and no overload. After the entry's pause, one window 13 s later had a p99 just over 1 s.
+A peer's drain made 2,197 syncs refuse, took an entry to 108%, and had not ended with the load (L35).
+At b9e4f55e a new list collapsed the peers (L34). The other events ran only at 62984519, without new blocks: a peer's crash collapsed all peers (L10), and a tie and a reorg met the targets.
 
 **10 peers without entries, at b9e4f55e.** The generators lagged by 0.7 to 18 s after each fault of a peer and after a new list, so those rows offered less than the load and are invalid. They need more cores.
 With monitors none had a refusal. Without, a crash had 8, and a new list took one peer to 145%. A tie, a reorg and a monitor's crash met the targets.
@@ -60,5 +71,6 @@ No completed check of these builds found a violation. The first runs found three
 
 ## Limits
 
+- These runs precede 14488df3, so their closed connections repeat more TCP packets than a wallet's do.
 - After a collapse, the next event can start before the peers are idle. Run such an event alone.
 - The model's monitors mark a peer from 5 s after an outage's start until 10 s after its end, whatever its load. Real ones keep a mark while the peer is overloaded.
