@@ -54,7 +54,7 @@ That overload is L35, and is not traced. The syncs of the drain's first 2 s wait
 **The same with 0.5.0.** A peer's pause made 8,144 syncs refuse, its restart 7,875, and a tie 20,839. Other peers got 3.7 to 4.9 times their limit, and none of the three recovered under the load.
 
 **Entries without monitors, for 48,000 a second.** At fe1c1d68, a peer's pause or restart and an entry's pause or crash caused no refusal and no overload. After the entry's pause, one window 13 s later had a p99 just over 1 s.
-A peer's drain made 2,197 syncs refuse, took an entry to 108%, and had not ended with the load (L35).
+A peer's drain made 2,197 syncs refuse, took an entry to 108%, and had not ended with the load (L35). The tie and the reorg that followed it had no refusal or overload, but a p99 of up to 1.6 s that came back late or not at all.
 At b9e4f55e a new list collapsed the peers (L34). The other events ran only at 62984519, without new blocks: a peer's crash collapsed all peers (L10), and a tie and a reorg met the targets.
 
 **10 peers without entries, at b9e4f55e.** The generators lagged by 0.7 to 18 s after each fault of a peer and after a new list, so those rows offered less than the load and are invalid. They need more cores.
