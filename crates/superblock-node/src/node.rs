@@ -234,11 +234,14 @@ impl Node {
             late_failure
         });
         // The pool is saved on this thread, because a queued blocking job could wait for one.
-        let (pool_result, late_failure) = match timeout(JOB_TIMEOUT, &mut wait_for_jobs).await {
-            Ok(late_failure) => (self.pool_file.save_pool(self.handle.pool()), late_failure),
-            Err(_) => (self.pool_file.save_pool_early(self.handle.pool()), wait_for_jobs.await),
+        let late_failure = match timeout(JOB_TIMEOUT, &mut wait_for_jobs).await {
+            Ok(late_failure) => late_failure,
+            Err(_) => {
+                self.pool_file.save_pool_early(self.handle.pool());
+                wait_for_jobs.await
+            }
         };
-        let pool_result = pool_result.map_err(NodeError::SavePool);
+        let pool_result = self.pool_file.save_pool(self.handle.pool()).map_err(NodeError::SavePool);
         drop(self.directory_lock);
         if let Some(panic) = panic {
             pool_result.inspect_err(|error| tracing::error!("{error}")).ok();
@@ -267,21 +270,24 @@ mod tests {
 
     #[tokio::test]
     async fn pool_is_saved_while_a_job_delays_the_stop() {
+        const CONTENTS: &[u8] = b"a queued transaction";
         let directory = tempfile::tempdir().unwrap();
         let network = NetworkFile::new(Consensus::new(Parameters::default()).unwrap());
         let mut node = Node::start(NodeConfig::new(network, directory.path())).await.unwrap();
-        node.handle().submit_transaction(Transaction(vec![1])).unwrap();
+        node.handle().submit_transaction(Transaction(CONTENTS.to_vec())).unwrap();
         // Each job holds a sender of the failures.
         let (job, failures) = mpsc::channel(1);
         node.failures = failures;
         let finish_job = async {
-            while !directory.path().join("pool.transactions").exists() {
+            let is_saved = |bytes: Vec<u8>| bytes.windows(CONTENTS.len()).any(|window| window == CONTENTS);
+            while !std::fs::read(directory.path().join("pool.reserved")).is_ok_and(is_saved) {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
             drop(job);
         };
         let stop = async { tokio::join!(node.shut_down(), finish_job).0 };
         timeout(12 * JOB_TIMEOUT, stop).await.expect("the node saves its pool").unwrap();
+        assert!(directory.path().join("pool.transactions").exists());
     }
 
     #[tokio::test]

@@ -60,18 +60,18 @@ impl PoolFile {
         Ok([vec![FILE_NAME.to_owned()], OverflowFiles::list_names(&self.0)?].concat())
     }
 
+    /// Closes `pool` to new transactions, and makes all others survive a forced exit. An unfinished job can still use the pool's
+    /// files, so [`Self::save_pool`] must follow it.
+    pub fn save_pool_early(&self, pool: &TransactionPool) {
+        pool.state.lock().is_closed = true;
+        if let Err(error) = pool.write_reservation(&self.0) {
+            tracing::warn!(%error, "a forced exit would lose queued transactions");
+        }
+    }
+
     /// Closes `pool` to new transactions. Replaces the file, or removes it if the pool is empty.
     /// Transactions beyond [`TOTAL_BYTE_LIMIT`] go to overflow files.
     pub fn save_pool(&self, pool: &TransactionPool) -> Result<(), FileError> {
-        self.write_pool(pool, false)
-    }
-
-    /// Like [`Self::save_pool`], but keeps the journal, which an unfinished reorg may still need.
-    pub fn save_pool_early(&self, pool: &TransactionPool) -> Result<(), FileError> {
-        self.write_pool(pool, true)
-    }
-
-    fn write_pool(&self, pool: &TransactionPool, keeps_journal: bool) -> Result<(), FileError> {
         let mut byte_count = 0;
         let (transactions, excess): (Vec<_>, Vec<_>) = pool.change_state(|state| {
             state.is_closed = true;
@@ -84,7 +84,7 @@ impl PoolFile {
         pool.log_evictions();
         let directory = &self.0.directory;
         // An insertion can outlast the node's tasks, and its reservation would change the length of the saved file.
-        let journal = if keeps_journal { None } else { pool.journal.lock().take() };
+        let journal = pool.journal.lock().take();
         let mut reservation =
             pool.reservation.lock().take().unwrap_or_else(|| FileReservation::new(directory.clone()));
         if transactions.is_empty() {

@@ -43,6 +43,13 @@ impl PoolDirectory {
         self.directory.path().join(name)
     }
 
+    /// Returns false only if the file system reports less than `byte_count` free bytes.
+    pub fn has_free_space(&self, byte_count: u64) -> bool {
+        !rustix::fs::statvfs(self.directory.path()).is_ok_and(|status| {
+            status.f_blocks > 0 && status.f_bavail.saturating_mul(status.f_frsize) < byte_count
+        })
+    }
+
     pub fn encode_file(&self, transactions: &[Transaction]) -> Vec<u8> {
         [encode(&(MAGIC, self.genesis_hash)), encode_batch(transactions)].concat()
     }

@@ -31,15 +31,15 @@ pub(super) struct Journal {
     /// The file's transactions, in order.
     ids: Vec<Hash>,
     id_set: HashSet<Hash>,
-    /// The unfinished recoveries, whose transactions are in the file and not yet in the pool.
-    recovery_count: usize,
+    /// Whether the file has the transactions of an unfinished reorg, which are not yet in the pool.
+    is_recovering: bool,
 }
 
 impl Journal {
     /// `ids` are the transactions in the file of a killed run.
     pub fn new(directory: PoolDirectory, ids: Vec<Hash>) -> Self {
         let id_set = ids.iter().copied().collect();
-        Self { directory, file: None, length: 0, initial_length: 0, ids, id_set, recovery_count: 0 }
+        Self { directory, file: None, length: 0, initial_length: 0, ids, id_set, is_recovering: false }
     }
 
     /// Returns the file to append to. One that is missing or long is first replaced with those of its transactions that `pool` has.
@@ -47,7 +47,7 @@ impl Journal {
         let directory = &self.directory.directory;
         directory.check_lock()?;
         let length_limit =
-            if self.recovery_count > 0 { u64::MAX } else { 2 * self.initial_length + SLACK_BYTES };
+            if self.is_recovering { u64::MAX } else { 2 * self.initial_length + SLACK_BYTES };
         if let Some(file) = &self.file
             && self.length <= length_limit.min(MAXIMUM_LENGTH)
             && directory.contains_file(FILE_NAME, file)?
@@ -74,7 +74,7 @@ impl Journal {
             file: Some(file.clone()),
             length,
             initial_length: length,
-            recovery_count: self.recovery_count,
+            is_recovering: self.is_recovering,
             ..journal
         };
         Ok(file)
@@ -158,44 +158,56 @@ impl TransactionPool {
             .inspect_err(|_| self.journal.lock().iter_mut().for_each(|journal| journal.file = None))
     }
 
-    /// Durably records `transactions`, which [`Self::recover_transactions`] is about to get. If the journal would leave too little
-    /// space for commits and `reserved_byte_count` more, they go into the pool's reserved space.
+    /// Durably records the `transactions` of a reorg, which [`Self::recover_transactions`] is about to get. Reorgs must not overlap.
     pub(super) fn begin_recovery(&self, transactions: Vec<Transaction>, reserved_byte_count: u64) {
-        let mut guard = self.journal.lock();
-        let Some(journal) = guard.as_mut().filter(|_| !transactions.is_empty()) else { return };
-        let byte_count: u64 =
-            transactions.iter().map(|transaction| count_entry_bytes(transaction) as u64).sum();
-        let required_byte_count = byte_count + reserved_byte_count + COMMIT_RESERVE_BYTES;
-        let status = rustix::fs::statvfs(journal.directory.directory.path());
-        if status.is_ok_and(|status| {
-            status.f_blocks > 0 && status.f_bavail.saturating_mul(status.f_frsize) < required_byte_count
-        }) {
-            let mut unsaved =
-                Vec::from_iter(transactions.into_iter().filter(|item| !self.contains(&item.compute_id())));
-            unsaved.extend(self.state.lock().queues.list_unsaved_transactions());
-            let bytes = journal.directory.encode_records(&unsaved);
-            if let Some(Err(error)) = self.reservation.lock().as_mut().map(|file| file.write_bytes(&bytes)) {
-                tracing::warn!(%error, "a crash would lose the transactions of replaced blocks");
-            }
-            return;
-        }
-        let write_result = journal.open_file(self).and_then(|file| {
-            journal.recovery_count += 1;
-            split_batches(transactions.into_iter())
-                .try_for_each(|batch| journal.append_batch(&file, batch, || Ok(true)))?;
-            Ok(file)
-        });
-        drop(guard);
-        if let Err(error) = write_result.and_then(|file| self.flush_journal(&file)) {
-            tracing::warn!(file = FILE_NAME, %error, "a crash would lose the transactions of replaced blocks");
+        if let Err(error) = self.save_recovered_transactions(transactions, Some(reserved_byte_count)) {
+            tracing::warn!(%error, "a crash would lose the transactions of replaced blocks");
         }
     }
 
-    /// Lets the journal drop the transactions of [`Self::begin_recovery`] that the pool does not have.
+    /// Durably records `transactions`. If the journal would leave too little space for commits, they go into the pool's reserved
+    /// space. `reorg_byte_count` is the further space that their reorg needs, or `None` if the pool has them already.
+    pub(super) fn save_recovered_transactions(
+        &self,
+        transactions: Vec<Transaction>,
+        reorg_byte_count: Option<u64>,
+    ) -> io::Result<()> {
+        let mut guard = self.journal.lock();
+        let Some(journal) = guard.as_mut().filter(|_| !transactions.is_empty()) else { return Ok(()) };
+        let byte_count: u64 =
+            transactions.iter().map(|transaction| count_entry_bytes(transaction) as u64).sum();
+        if !journal.directory.has_free_space(byte_count + reorg_byte_count.unwrap_or(0) + COMMIT_RESERVE_BYTES) {
+            if reorg_byte_count.is_some() {
+                self.state.lock().replaced_transactions = transactions;
+            }
+            return self.write_reservation(&journal.directory);
+        }
+        let file = journal.open_file(self)?;
+        journal.is_recovering |= reorg_byte_count.is_some();
+        split_batches(transactions.into_iter())
+            .try_for_each(|batch| journal.append_batch(&file, batch, || Ok(true)))?;
+        drop(guard);
+        self.flush_journal(&file)
+    }
+
+    /// Durably writes into the reserved space the transactions that the start did not find on the disk. The records keep their
+    /// order, so that an interrupted write does not overwrite those that it has yet to repeat.
+    pub(super) fn write_reservation(&self, directory: &PoolDirectory) -> io::Result<()> {
+        let mut reservation = self.reservation.lock();
+        let transactions = {
+            let state = self.state.lock();
+            let mut transactions = state.queues.list_unsaved_transactions();
+            let is_absent = |item: &&Transaction| state.queues.find_key(&item.compute_id()).is_none();
+            transactions.extend(state.replaced_transactions.iter().filter(is_absent).cloned());
+            transactions
+        };
+        let file = reservation.as_mut().filter(|_| !transactions.is_empty());
+        file.map_or(Ok(()), |file| file.write_bytes(&directory.encode_records(&transactions)))
+    }
+
+    /// Lets the files drop the transactions of [`Self::begin_recovery`] that the pool does not have.
     pub(super) fn end_recovery(&self) {
-        self.journal
-            .lock()
-            .iter_mut()
-            .for_each(|journal| journal.recovery_count = journal.recovery_count.saturating_sub(1));
+        self.journal.lock().iter_mut().for_each(|journal| journal.is_recovering = false);
+        self.state.lock().replaced_transactions = Vec::new();
     }
 }

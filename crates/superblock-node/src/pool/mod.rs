@@ -77,8 +77,10 @@ struct State {
     /// The secret seed of the ranking. Each tip change increments it.
     epoch: u64,
     overflow_transaction_count: usize,
+    /// The transactions of an unfinished reorg that only the reserved file has.
+    replaced_transactions: Vec<Transaction>,
     unlogged_eviction_count: usize,
-    /// Set once the pool is saved, after which a new transaction would be lost.
+    /// Set once the pool is saved, after which a new transaction would be lost. Recovered ones are on the disk already.
     is_closed: bool,
 }
 
@@ -213,7 +215,7 @@ impl TransactionPool {
             }
             // The search ran without the lock, and missed any block that has arrived since.
             let result = self.change_state(|state| {
-                if state.is_closed {
+                if state.is_closed && !matches!(origin, Origin::Recovered) {
                     return Some(Err(SubmitError::PoolFull { byte_limit: 0 }));
                 }
                 (state.epoch == epoch)

@@ -8,7 +8,7 @@ use superblock_wire::FileError;
 
 use super::{
     Origin, RankClass, SubmitError, TransactionPool, find_confirmed_ids, format::PoolDirectory,
-    queues::count_entry_bytes, reservation::FileReservation,
+    queues::{ENTRY_OVERHEAD, count_entry_bytes}, reservation::FileReservation,
 };
 
 const FILE_EXTENSION: &str = ".overflow";
@@ -232,16 +232,22 @@ impl TransactionPool {
         for key in keys {
             transactions.extend(directory.load_file(&format_file_name(*key)).ok()?.transactions);
         }
-        let excess = Vec::from_iter(self.queue_unconfirmed(transactions.iter().cloned(), load_view));
-        if excess.len() == transactions.len() {
-            return None;
-        }
-        transactions.retain(|transaction| self.contains(&transaction.compute_id()));
-        if !transactions.is_empty() {
-            self.begin_recovery(transactions, 0);
-            self.end_recovery();
-        }
+        let transaction_count = transactions.len();
+        let excess = self.queue_durably(transactions, load_view).filter(|excess| excess.len() < transaction_count)?;
         split_batches(excess.into_iter()).try_for_each(|batch| self.append_overflow_file(&batch)).ok()
+    }
+
+    /// Like [`Self::queue_unconfirmed`], but returns `None` unless the queued `transactions` survive a crash without their file.
+    fn queue_durably(
+        &self,
+        mut transactions: Vec<Transaction>,
+        load_view: impl Fn() -> Arc<dyn ChainView>,
+    ) -> Option<Vec<Transaction>> {
+        let excess = Vec::from_iter(self.queue_unconfirmed(transactions.iter().cloned(), load_view));
+        transactions.retain(|transaction| self.contains(&transaction.compute_id()));
+        let result = self.save_recovered_transactions(transactions, None);
+        result.inspect_err(|error| tracing::warn!(%error, "cannot remove an overflow file yet")).ok()?;
+        Some(excess)
     }
 
     /// Queues the `transactions` that the chain from `load_view` does not hold. If damage prevents the
@@ -305,18 +311,24 @@ impl TransactionPool {
             .is_none_or(|files| files.as_ref().is_some_and(|files| !files.keys.is_empty()))
     }
 
-    /// Queues the transactions of the oldest readable overflow file if they fit, and returns whether it did.
+    /// Queues the transactions of the oldest readable overflow file as far as they fit, and returns whether that file is gone.
     /// Calls must not overlap.
     pub fn load_overflow_file(&self, load_view: impl Fn() -> Arc<dyn ChainView>) -> bool {
         let files =
             self.overflow_files.lock().as_ref().map(|files| (files.directory.clone(), files.keys.clone()));
         let Some((directory, keys)) = files else { return false };
-        let has_space = self.state.lock().queues.count_free_recovered_bytes() >= 2 * BATCH_BYTES;
-        if keys.is_empty() || !has_space || self.reserve_disk_space(2 * BATCH_BYTES).is_err() {
+        let free_byte_count = self.state.lock().queues.count_free_recovered_bytes();
+        if keys.is_empty() || free_byte_count < 2 * BATCH_BYTES || self.reserve_disk_space(2 * BATCH_BYTES).is_err() {
             return false;
         }
         let mut last_error = None;
-        let loaded_file = keys.into_iter().find_map(|key| {
+        // A former reserved file can exceed a batch. Its transactions need that space again before it can be removed.
+        let has_disk_space = |key: &FileKey| {
+            let length = directory.get_path(&format_file_name(*key)).metadata().map_or(0, |file| file.len());
+            let byte_count = (length as usize).saturating_add(key.1.saturating_mul(ENTRY_OVERHEAD));
+            byte_count <= 2 * BATCH_BYTES || directory.has_free_space(byte_count.min(free_byte_count) as u64)
+        };
+        let loaded_file = keys.into_iter().filter(has_disk_space).find_map(|key| {
             Some((
                 key,
                 directory.load_file(&format_file_name(key)).map_err(|error| last_error = Some(error)).ok()?,
@@ -328,8 +340,9 @@ impl TransactionPool {
         let Some((key, saved)) = loaded_file else { return false };
         let name = format_file_name(key);
         if !directory.is_other_network(&name, saved.genesis_hash) {
-            self.begin_recovery(saved.transactions.clone(), 0);
-            self.recover_transactions(saved.transactions, load_view);
+            if self.queue_durably(saved.transactions, load_view).is_none_or(|excess| !excess.is_empty()) {
+                return false;
+            }
             self.remove_files(&[key]);
         }
         self.overflow_files.lock().as_mut().map(|files| files.keys.remove(&key));

@@ -15,7 +15,7 @@ use super::{
 };
 
 /// The memory that is charged for a transaction besides its bytes, for an offer, and for a queue.
-const ENTRY_OVERHEAD: usize = 256;
+pub(super) const ENTRY_OVERHEAD: usize = 256;
 const OFFER_OVERHEAD: usize = 96;
 const QUEUE_OVERHEAD: usize = 512;
 
@@ -164,10 +164,10 @@ impl SourceQueues {
         self.byte_count - self.restored_byte_count
     }
 
-    /// Returns the transactions that are not from [`Self::restore_transaction`].
+    /// Returns the transactions that are not from [`Self::restore_transaction`], in order of arrival.
     pub fn list_unsaved_transactions(&self) -> Vec<Transaction> {
-        let entries = self.entries.iter().filter(|(key, _)| **key > self.last_restored_key);
-        entries.map(|(_, entry)| entry.transaction.clone()).collect()
+        let keys = BTreeSet::from_iter(self.entries.keys().filter(|key| **key > self.last_restored_key));
+        keys.into_iter().map(|key| self.entries[key].transaction.clone()).collect()
     }
 
     /// Returns whether the transaction with `id` is from [`Self::restore_transaction`].

@@ -66,6 +66,9 @@ impl FileReservation {
     /// Durably writes `bytes` into the reserved space, where the next start finds them after a crash.
     pub fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.directory.check_lock()?;
+        if bytes.len() > self.byte_count {
+            self.reserve_bytes(bytes.len()).map_err(|_| io::ErrorKind::StorageFull)?;
+        }
         let file = self.open_file()?;
         file.write_all_at(bytes, 0)?;
         file.sync_data()?;

@@ -615,6 +615,76 @@ fn replaced_transactions_survive_a_crash_without_space_for_the_journal() {
     assert!(transactions.iter().all(|transaction| restarted.contains(&transaction.compute_id())));
 }
 
+/// Returns for each of `transactions` whether a start in `directory` queues it.
+fn list_restored(directory: &TestDirectory, transactions: &[Transaction]) -> Vec<bool> {
+    let Fixture { pool, chain, .. } = restart_pool(directory);
+    while pool.load_overflow_file(|| chain.clone()) {}
+    transactions.iter().map(|transaction| pool.contains(&transaction.compute_id())).collect()
+}
+
+#[test]
+fn stop_during_a_reorg_without_space_for_the_journal_loses_no_transaction() {
+    for (is_reorg_first, is_reorg_finished) in [(true, false), (true, true), (false, false), (false, true)] {
+        let directory = TestDirectory::new();
+        let (Fixture { pool, chain, .. }, file) = (restart_pool(&directory), directory.create_pool_file());
+        let transactions = [0, 1].map(|index| create_transaction(index, 256));
+        pool.insert(transactions[0].clone(), HONEST, RankClass::default(), || chain.clone()).unwrap();
+        let begin_reorg = || pool.begin_recovery(transactions[1..].to_vec(), u64::MAX / 2);
+        is_reorg_first.then(begin_reorg);
+        file.save_pool_early(&pool);
+        (!is_reorg_first).then(begin_reorg);
+        if is_reorg_finished {
+            // A full disk has no space for an overflow file.
+            pool.overflow_files.lock().take();
+            pool.recover_transactions(transactions[1..].to_vec(), || chain.clone());
+            file.save_pool(&pool).unwrap();
+        }
+        assert_eq!(list_restored(&directory, &transactions), [true; 2], "{is_reorg_first} {is_reorg_finished}");
+    }
+}
+
+#[test]
+fn overflow_file_remains_until_its_transactions_are_saved_elsewhere() {
+    let (directory, transactions) = (TestDirectory::new(), [create_transaction(0, 256)]);
+    directory.to_pool_directory().write_file("0-1.overflow", &transactions).unwrap();
+    let Fixture { pool, chain, .. } = restart_pool(&directory);
+    // The journal cannot replace a directory.
+    let journal_path = directory.path().join("pool.journal");
+    std::fs::create_dir(&journal_path).unwrap();
+    pool.load_overflow_file(|| chain.clone());
+    assert!(pool.contains(&transactions[0].compute_id()) && directory.path().join("0-1.overflow").exists());
+    std::fs::remove_dir(&journal_path).unwrap();
+    assert!(pool.load_overflow_file(|| chain.clone()) && !directory.path().join("0-1.overflow").exists());
+    assert_eq!(list_restored(&directory, &transactions), [true]);
+}
+
+#[test]
+fn overflow_file_that_exceeds_the_pool_space_is_loaded_in_parts() {
+    let directory = TestDirectory::new();
+    let transactions = Vec::from_iter((0..1100).map(|index| create_transaction(index, 16 << 10)));
+    directory.to_pool_directory().write_file("0-1100.overflow", &transactions).unwrap();
+    let (mut fixture, mut mined_ids) = (restart_pool(&directory), HashSet::new());
+    for _ in 0..100 {
+        fixture.pool.load_overflow_file(|| fixture.chain.clone());
+        mined_ids.extend(fixture.mine_block());
+    }
+    assert_eq!((mined_ids.len(), fixture.pool.has_overflow_file()), (1100, false));
+}
+
+#[test]
+fn later_write_of_the_reserved_file_keeps_the_offsets_of_its_records() {
+    let directory = TestDirectory::new();
+    let Fixture { pool, chain, .. } = restart_pool(&directory);
+    let [first_bytes, second_bytes] = [0..20, 20..40].map(|indexes| {
+        let transactions = Vec::from_iter(indexes.map(|index| create_transaction(index, 256)));
+        pool.reserve_disk_space(20 * 256).unwrap();
+        pool.begin_recovery(transactions.clone(), u64::MAX / 2);
+        pool.recover_transactions(transactions, || chain.clone());
+        std::fs::read(directory.path().join("pool.reserved")).unwrap()
+    });
+    assert!(first_bytes[..20 * 256] == second_bytes[..20 * 256]);
+}
+
 #[test]
 fn any_flipped_bit_of_the_journal_loses_at_most_one_transaction() {
     let directory = TestDirectory::new();
