@@ -1,5 +1,6 @@
 //! The `superblock` command.
 
+mod argument_values;
 mod backup_format;
 mod commands;
 mod explanation;
@@ -57,6 +58,20 @@ mod tests {
     use clap::CommandFactory;
 
     use super::*;
+
+    #[test]
+    fn pasted_ids_can_have_surrounding_whitespace() {
+        let id = format!(" {} \n", "ab".repeat(32));
+        for command in [
+            "confirm --transaction",
+            "sync --follow --transaction",
+            "send --state state --withdraw",
+            "node --config node.toml --trusted-tip",
+        ] {
+            let words = ["superblock"].into_iter().chain(command.split(' ')).chain([&id, "--network", "network.toml"]);
+            assert_eq!(Arguments::try_parse_from(words).err().map(|error| error.to_string()), None);
+        }
+    }
 
     #[test]
     fn every_help_text_has_an_example_and_no_rustdoc_link() {

@@ -18,7 +18,7 @@ use crate::{
     superblock confirm --network net/network.toml --transaction $id")]
 pub struct Arguments {
     /// The transaction id, 64 hexadecimal digits. Repeatable.
-    #[arg(long = "transaction", value_name = "ID", required = true, num_args = 1..)]
+    #[arg(long = "transaction", value_name = "ID", required = true, num_args = 1.., value_parser = crate::argument_values::parse_hash)]
     transactions: Vec<Hash>,
     #[command(flatten)]
     client: ClientArguments,

@@ -41,7 +41,7 @@ struct Action {
     #[arg(long, requires = "state")]
     list: bool,
     /// Stop resending this transaction of --state until --resume. A peer that has it can still mine it.
-    #[arg(long, value_name = "ID", requires = "state")]
+    #[arg(long, value_name = "ID", requires = "state", value_parser = crate::argument_values::parse_hash)]
     withdraw: Option<Hash>,
 }
 

@@ -34,7 +34,7 @@ pub struct Arguments {
     #[arg(long, requires = "state", conflicts_with_all = ["follow", "explain"])]
     stored_tip: bool,
     /// With --follow, a transaction to watch. Repeatable.
-    #[arg(long = "transaction", value_name = "ID", requires = "follow")]
+    #[arg(long = "transaction", value_name = "ID", requires = "follow", value_parser = crate::argument_values::parse_hash)]
     transactions: Vec<Hash>,
     /// The time between two looks for a new tip with --follow.
     #[arg(long, value_name = "DURATION", default_value = "5s", requires = "follow")]

@@ -118,6 +118,22 @@ async fn a_refresh_follows_a_download_and_keeps_typed_text() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 #[ignore = "needs Chromium"]
+async fn a_selected_tip_hash_does_not_become_the_next_one() {
+    let (fixture, browser) = open_healthy_page(create_limits());
+    let get_tip_hash = || fixture.node.load_snapshot().tip().hash.to_string();
+    browser.evaluate_expression(&format!(
+        "getSelection().selectAllChildren([...document.querySelectorAll('#node code')].find(code => code.textContent == '{}'))",
+        get_tip_hash()
+    ));
+    let read_selection = || browser.evaluate_expression("getSelection().toString()");
+    assert_eq!(read_selection(), get_tip_hash());
+    fixture.publish_reorg(0, 0);
+    browser.wait_for_text("#node", &get_tip_hash()).await;
+    assert_eq!(read_selection(), "");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
 async fn a_refresh_keeps_the_focus_and_the_selection_in_a_table_that_changes() {
     let (fixture, browser) = open_healthy_page(create_limits());
     browser.set_width(1280);

@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::Context;
-use ipnet::IpNet;
 use serde::Deserialize;
 use superblock_chain::Hash;
 use superblock_net::{StoredFile, read_text_file};
@@ -15,6 +14,7 @@ use superblock_node::{MinerConfig, NodeConfig, PeerConfig};
 use superblock_wire::{NetworkFile, PeerAddress};
 
 use super::logging::LogLevel;
+use crate::argument_values::ProxyNetwork;
 
 /// The flags, which are also the keys of the configuration file.
 #[derive(clap::Args, Clone, Default, PartialEq, Deserialize)]
@@ -38,10 +38,10 @@ pub struct Settings {
     /// Serve the public a WebSocket for wallets, /health and /live, and nothing else.
     #[arg(long, value_name = "ADDRESS")]
     pub public_http: Option<SocketAddr>,
-    /// The network of a proxy in front of --public-http, such as 127.0.0.1/32. Its X-Forwarded-For header then names
+    /// The IP address or network of a proxy in front of --public-http. Its X-Forwarded-For header then names
     /// the wallet. Without this, all wallets behind a proxy have one address's share.
     #[arg(long = "trusted-proxy", value_name = "CIDR")]
-    pub trusted_proxies: Vec<IpNet>,
+    pub trusted_proxies: Vec<ProxyNetwork>,
     /// A key from `superblock key generate` [default: node.key in the data directory, created if missing].
     #[arg(long, value_name = "FILE")]
     pub key_file: Option<PathBuf>,
@@ -74,7 +74,7 @@ pub struct Settings {
     pub drain: bool,
     /// Continue from this old tip although known peers do not answer, or a miner knows none. If they have newer blocks, a miner can replace
     /// those. The problem `unheard_peers` states the hash. Any other tip ignores it, and so does the first start with a data directory.
-    #[arg(long, value_name = "HASH")]
+    #[arg(long, value_name = "HASH", value_parser = crate::argument_values::parse_hash)]
     pub trusted_tip: Option<Hash>,
     /// The least severe level that is logged [default: RUST_LOG, or info].
     #[arg(long, value_name = "LEVEL")]
@@ -142,7 +142,7 @@ pub fn load_config(flags: &Settings, config_path: Option<&Path>) -> anyhow::Resu
         listen_address,
         http_address: settings.http,
         public_http_address: settings.public_http,
-        trusted_proxies: settings.trusted_proxies.clone(),
+        trusted_proxies: settings.trusted_proxies.iter().map(|network| network.0).collect(),
         peers: PeerConfig {
             is_discovery_enabled: !settings.no_discovery,
             advertised_address: settings.advertise,
@@ -156,4 +156,19 @@ pub fn load_config(flags: &Settings, config_path: Option<&Path>) -> anyhow::Resu
         ..NodeConfig::new(network, data_directory)
     };
     Ok((settings, config))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trusted_proxy_is_a_network_or_one_address() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        std::fs::write(&path, r#"trusted_proxies = ["127.0.0.1", "::1", "10.0.0.0/8"]"#).unwrap();
+        let networks = Settings::default().merge_file(&path).unwrap().trusted_proxies;
+        let texts = Vec::from_iter(networks.iter().map(|network| network.0.to_string()));
+        assert_eq!(texts, ["127.0.0.1/32", "::1/128", "10.0.0.0/8"]);
+    }
 }

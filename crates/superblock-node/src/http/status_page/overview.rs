@@ -47,7 +47,7 @@ pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>
         ),
         (
             // A wallet does not tell any node whether it has verified a tip.
-            "Wallets that asked, last minute",
+            "Calls of wallets, last minute",
             html! { (format_count(counts.client_count)) },
             html! { span.fault[refused_count > 0] { (format_count(refused_count)) " requests refused" } },
         ),

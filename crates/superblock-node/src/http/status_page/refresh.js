@@ -20,6 +20,8 @@ function getElement(page, selector) {
  * @returns {string} A value that is equal for two nodes that can stand for each other.
  */
 function getKey(node) {
+  // A selected hash must not turn into another one.
+  if (node.nodeName === "CODE") return `CODE ${node.textContent}`;
   return node instanceof Element ? `${node.nodeName} ${node.id} ${node.getAttribute("data-key")}` : node.nodeName;
 }
 
