@@ -20,7 +20,9 @@ impl FromStr for ProxyNetwork {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let result = text.parse().or_else(|_| text.parse().map(|ip: IpAddr| ip.to_canonical().into()));
-        result.map(Self).map_err(|_| format!("{text:?} is neither an IP address nor a network such as 10.0.0.0/8"))
+        result
+            .map(Self)
+            .map_err(|_| format!("{text:?} is neither an IP address nor a network such as 10.0.0.0/8"))
     }
 }
 

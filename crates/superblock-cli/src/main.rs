@@ -68,7 +68,11 @@ mod tests {
             "send --state state --withdraw",
             "node --config node.toml --trusted-tip",
         ] {
-            let words = ["superblock"].into_iter().chain(command.split(' ')).chain([&id, "--network", "network.toml"]);
+            let words = ["superblock"].into_iter().chain(command.split(' ')).chain([
+                &id,
+                "--network",
+                "network.toml",
+            ]);
             assert_eq!(Arguments::try_parse_from(words).err().map(|error| error.to_string()), None);
         }
     }

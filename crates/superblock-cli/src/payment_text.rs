@@ -44,7 +44,9 @@ pub fn describe_send_status(status: SendStatus) -> &'static str {
     match status {
         SendStatus::NotSent => "Not sent: it did not leave this machine",
         SendStatus::Unknown => "Unknown: no peer says that it has it, but it can be mined",
-        SendStatus::Pending => "Pending: a peer says that it has it, or its block has too little work for a confirmation",
+        SendStatus::Pending => {
+            "Pending: a peer says that it has it, or its block has too little work for a confirmation"
+        }
         SendStatus::Confirmed => "Confirmed",
         SendStatus::Orphaned => "Orphaned: its block was replaced, and it can be mined again",
     }

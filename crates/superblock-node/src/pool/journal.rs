@@ -46,8 +46,7 @@ impl Journal {
     fn open_file(&mut self, pool: &TransactionPool) -> io::Result<Arc<File>> {
         let directory = &self.directory.directory;
         directory.check_lock()?;
-        let length_limit =
-            if self.is_recovering { u64::MAX } else { 2 * self.initial_length + SLACK_BYTES };
+        let length_limit = if self.is_recovering { u64::MAX } else { 2 * self.initial_length + SLACK_BYTES };
         if let Some(file) = &self.file
             && self.length <= length_limit.min(MAXIMUM_LENGTH)
             && directory.contains_file(FILE_NAME, file)?
@@ -176,7 +175,10 @@ impl TransactionPool {
         let Some(journal) = guard.as_mut().filter(|_| !transactions.is_empty()) else { return Ok(()) };
         let byte_count: u64 =
             transactions.iter().map(|transaction| count_entry_bytes(transaction) as u64).sum();
-        if !journal.directory.has_free_space(byte_count + reorg_byte_count.unwrap_or(0) + COMMIT_RESERVE_BYTES) {
+        if !journal
+            .directory
+            .has_free_space(byte_count + reorg_byte_count.unwrap_or(0) + COMMIT_RESERVE_BYTES)
+        {
             if reorg_byte_count.is_some() {
                 self.state.lock().replaced_transactions = transactions;
             }

@@ -7,8 +7,10 @@ use superblock_store::StoreError;
 use superblock_wire::FileError;
 
 use super::{
-    Origin, RankClass, SubmitError, TransactionPool, find_confirmed_ids, format::PoolDirectory,
-    queues::{ENTRY_OVERHEAD, count_entry_bytes}, reservation::FileReservation,
+    Origin, RankClass, SubmitError, TransactionPool, find_confirmed_ids,
+    format::PoolDirectory,
+    queues::{ENTRY_OVERHEAD, count_entry_bytes},
+    reservation::FileReservation,
 };
 
 const FILE_EXTENSION: &str = ".overflow";
@@ -233,7 +235,8 @@ impl TransactionPool {
             transactions.extend(directory.load_file(&format_file_name(*key)).ok()?.transactions);
         }
         let transaction_count = transactions.len();
-        let excess = self.queue_durably(transactions, load_view).filter(|excess| excess.len() < transaction_count)?;
+        let excess =
+            self.queue_durably(transactions, load_view).filter(|excess| excess.len() < transaction_count)?;
         split_batches(excess.into_iter()).try_for_each(|batch| self.append_overflow_file(&batch)).ok()
     }
 
@@ -318,7 +321,10 @@ impl TransactionPool {
             self.overflow_files.lock().as_ref().map(|files| (files.directory.clone(), files.keys.clone()));
         let Some((directory, keys)) = files else { return false };
         let free_byte_count = self.state.lock().queues.count_free_recovered_bytes();
-        if keys.is_empty() || free_byte_count < 2 * BATCH_BYTES || self.reserve_disk_space(2 * BATCH_BYTES).is_err() {
+        if keys.is_empty()
+            || free_byte_count < 2 * BATCH_BYTES
+            || self.reserve_disk_space(2 * BATCH_BYTES).is_err()
+        {
             return false;
         }
         let mut last_error = None;

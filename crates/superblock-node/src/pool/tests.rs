@@ -639,7 +639,11 @@ fn stop_during_a_reorg_without_space_for_the_journal_loses_no_transaction() {
             pool.recover_transactions(transactions[1..].to_vec(), || chain.clone());
             file.save_pool(&pool).unwrap();
         }
-        assert_eq!(list_restored(&directory, &transactions), [true; 2], "{is_reorg_first} {is_reorg_finished}");
+        assert_eq!(
+            list_restored(&directory, &transactions),
+            [true; 2],
+            "{is_reorg_first} {is_reorg_finished}"
+        );
     }
 }
 

@@ -208,6 +208,8 @@ struct Conditions {
     connected_since: Option<Instant>,
     supported_since: Option<Instant>,
     quorum_since: Option<Instant>,
+    /// Whether a peer's download ended the readiness. Repeated blocks can keep all peers behind for ever.
+    is_stopped_by_peers: bool,
     /// By `listed_key`. Never refreshed, so that reconnecting or raising a claim gains no time.
     claim_times: HashMap<Option<PublicKey>, Instant>,
 }
@@ -244,7 +246,8 @@ impl ReadinessDecision {
         let pending_work = state.find_pending_work();
         if state.is_ready {
             self.has_been_ready = true;
-            self.conditions = Conditions::default();
+            self.conditions =
+                Conditions { is_stopped_by_peers: pending_work.is_some(), ..Conditions::default() };
             self.heavier_chains.reset_progress();
             let stage = (proven_work.map(|proven_work| Stage::CatchingUp { tip_work, proven_work }))
                 .or(pending_work.map(|claimed_work| Stage::AwaitingProof { tip_work, claimed_work }));
@@ -295,11 +298,17 @@ impl ReadinessDecision {
         chains.list_chains(now).map(|chain| chain.tip.work).max().filter(|_| !has_stalled)
     }
 
-    /// Returns whether a node that a distant chain keeps unready may mine on its own tip, which an outbound peer must share.
-    /// That chain may have stable blocks, so the miner competes with it only once its download has stopped advancing.
+    /// Returns whether a node that a distant chain keeps unready, directly or through its peers, may mine on its own tip, which an
+    /// outbound peer must share. That chain may have stable blocks, so the miner competes with it only once its download has stopped advancing.
     pub fn permits_mining(&mut self, rules: &ReadinessRules, state: &Observation, timer: &mut Timer) -> bool {
-        self.heavier_chains.list_chains(timer.now).next().is_some()
-            && self.find_advancing_work(timer.now).is_none()
+        let now = timer.now;
+        // A peer's download also ends by its success, which the peer then claims.
+        let has_awaited_peers = self.conditions.is_stopped_by_peers
+            && state
+                .list_claimants(PeerKind::Discovered)
+                .all(|peer| timer.has_passed(self.get_claim_deadline(peer, now)));
+        (has_awaited_peers || self.heavier_chains.list_chains(now).next().is_some())
+            && self.find_advancing_work(now).is_none()
             && state.kept_work.or(state.find_pending_work()).is_none()
             && state.list_peers(PeerKind::Discovered).any(|peer| peer.claimed_work <= state.tip.block.work)
             && self.known_peers.find_stage(rules, state, timer).is_none()

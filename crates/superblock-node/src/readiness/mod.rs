@@ -24,7 +24,7 @@ pub(crate) use self::{
     monitor::{ReadinessMonitor, record_announcement},
     problems::ClearedProblem,
     progress::ChainProgress,
-    restore_marker::update_restore_marker,
+    restore_marker::{renew_start_record, update_restore_marker},
     seed_reports::{CLOCK_TOLERANCE, ClockStatus, SeedReports, TimeSample},
     watchdog::run_watchdog,
 };

@@ -1,13 +1,16 @@
 //! Detects that the data directory may lack blocks that this node has served.
 
-use std::time::SystemTime;
+use std::{
+    io::{self, Write},
+    time::SystemTime,
+};
 
 use serde::{Deserialize, Serialize};
 use superblock_chain::{ChainView, Hash};
 use superblock_net::{FileAccess, read_bounded_file};
-use superblock_store::{DataDirectory, LOCK_FILE_NAME, StoreError, StoreView};
+use superblock_store::{DataDirectory, StoreError, StoreView};
 
-use crate::{NodeConfig, proof_cache::ProofCache, replace_data_file};
+use crate::{NodeConfig, data_files::replace_data_file_with, proof_cache::ProofCache, replace_data_file};
 
 /// A file with this name marks a data directory that is from a backup, is a copy, or has lost its chain. It is empty until the
 /// node has started. The node deletes it once it is ready with a recent tip.
@@ -17,12 +20,40 @@ const STARTED_TEXT: &str = "started\n";
 const RECORD_NAME: &str = "last-start.json";
 const MAXIMUM_RECORD_BYTES: usize = 1 << 10;
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct StartRecord {
-    /// The creation time of the lock file, if the file system has one. A copy of the directory has another.
-    lock_time: Option<SystemTime>,
+    /// The creation time of the record's own file, if the file system has one. A copy of the record is in another file, even if it
+    /// was written in place. A change of the owner or the mode keeps that time.
+    creation_time: Option<SystemTime>,
+    /// The stored tip at that time.
+    tip_hash: Hash,
     /// The value of `trusted_tip`, if it has not changed since the first start with this directory.
     ignored_tip: Option<Hash>,
+}
+
+/// Returns the record in `directory`, and whether it is a copy.
+fn read_record(directory: &DataDirectory) -> Option<(StartRecord, bool)> {
+    let path = directory.path().join(RECORD_NAME);
+    let record: StartRecord =
+        serde_json::from_slice(&read_bounded_file(&path, MAXIMUM_RECORD_BYTES).ok()?).ok()?;
+    Some((record, record.creation_time != path.metadata().and_then(|file| file.created()).ok()))
+}
+
+fn write_record(directory: &DataDirectory, tip_hash: Hash, ignored_tip: Option<Hash>) -> io::Result<()> {
+    replace_data_file_with(directory, RECORD_NAME, FileAccess::Private, |file| {
+        let record = StartRecord { creation_time: file.metadata()?.created().ok(), tip_hash, ignored_tip };
+        file.write_all(&serde_json::to_vec(&record)?)
+    })
+    .inspect_err(|error| tracing::warn!(file = RECORD_NAME, %error, "cannot record the start"))
+}
+
+/// Moves the record to a new file if the stored tip has changed, so that an earlier copy of the running node's directory is detected too.
+pub(crate) fn renew_start_record(directory: &DataDirectory, tip_hash: Hash) {
+    if let Some((record, false)) = read_record(directory)
+        && record.tip_hash != tip_hash
+    {
+        write_record(directory, tip_hash, record.ignored_tip).ok();
+    }
 }
 
 /// Marks `directory` if it is a copy, or `view` has less work than its last run had, or is a miner's and has no blocks: such a node
@@ -36,15 +67,13 @@ pub(crate) fn update_restore_marker(
 ) -> Result<Option<Hash>, StoreError> {
     let path = directory.path().join(RESTORE_MARKER_NAME);
     let length = path.metadata().ok().map(|metadata| metadata.len());
-    let last_record = read_bounded_file(&directory.path().join(RECORD_NAME), MAXIMUM_RECORD_BYTES)
-        .ok()
-        .and_then(|bytes| serde_json::from_slice::<StartRecord>(&bytes).ok());
-    let lock_time = directory.path().join(LOCK_FILE_NAME).metadata().and_then(|file| file.created()).ok();
+    let last_record = read_record(directory);
     let cached_proof = ProofCache::new(directory.clone()).load_proof(view.consensus());
-    let is_replaced = last_record.is_some_and(|record| record.lock_time != lock_time)
+    let is_replaced = last_record.is_some_and(|(_, is_copy)| is_copy)
         || cached_proof.is_some_and(|proof| proof.tip().header.work > view.get_tip().work);
+    let is_new = length.is_none() && (is_replaced || (config.miner.is_some() && view.tip_height() == 0));
     let ignored_tip = match last_record {
-        Some(record) if !is_replaced && length != Some(0) => {
+        Some((record, _)) if !is_replaced && !is_new && length != Some(0) => {
             config.trusted_tip.filter(|hash| record.ignored_tip == Some(*hash))
         }
         _ => config.trusted_tip,
@@ -53,20 +82,95 @@ pub(crate) fn update_restore_marker(
         tracing::warn!(%hash, "ignoring `trusted_tip`, which may be older than the data directory; to use it, unset it, reload, and set it again");
     }
     // The marker is empty while the record changes, so that an interrupted start remains a first one.
-    let is_new = length.is_none() && (is_replaced || (config.miner.is_some() && view.tip_height() == 0));
-    let write_file = |name, bytes: &[u8]| {
-        replace_data_file(directory, name, bytes, FileAccess::Private)
-            .inspect_err(|error| tracing::warn!(file = name, %error, "cannot record the start"))
+    let write_marker = |bytes: &[u8]| {
+        replace_data_file(directory, RESTORE_MARKER_NAME, bytes, FileAccess::Private).inspect_err(
+            |error| tracing::warn!(file = RESTORE_MARKER_NAME, %error, "cannot record the start"),
+        )
     };
-    if is_new && let Err(cause) = write_file(RESTORE_MARKER_NAME, &[]) {
+    if is_new && let Err(cause) = write_marker(&[]) {
         return config
             .miner
             .map_or(Ok(ignored_tip), |_| Err(StoreError::Io { operation: "create", path, cause }));
     }
-    let record = StartRecord { lock_time, ignored_tip };
-    let write_record = || write_file(RECORD_NAME, &serde_json::to_vec(&record)?);
-    if (last_record == Some(record) || write_record().is_ok()) && (is_new || length == Some(0)) {
-        write_file(RESTORE_MARKER_NAME, STARTED_TEXT.as_bytes()).ok();
+    if write_record(directory, view.get_tip().hash, ignored_tip).is_ok() && (is_new || length == Some(0)) {
+        write_marker(STARTED_TEXT.as_bytes()).ok();
     }
     Ok(ignored_tip)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::PermissionsExt};
+
+    use superblock_chain::{Consensus, Parameters};
+    use superblock_store::{DirectoryLock, LOCK_FILE_NAME};
+    use superblock_wire::NetworkFile;
+
+    use super::*;
+    use crate::MinerConfig;
+
+    struct Fixture {
+        directory: tempfile::TempDir,
+        config: NodeConfig,
+    }
+
+    impl Fixture {
+        /// Returns a node that has started once.
+        fn new() -> Self {
+            let (directory, consensus) =
+                (tempfile::tempdir().unwrap(), Consensus::new(Parameters::default()).unwrap());
+            let fixture =
+                Self { config: NodeConfig::new(NetworkFile::new(consensus), directory.path()), directory };
+            assert_eq!(fixture.start_node(), (false, None));
+            fixture
+        }
+
+        fn lock_directory(&self) -> DirectoryLock {
+            // Creation times have the resolution of the kernel's tick.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            DirectoryLock::acquire(self.directory.path()).unwrap()
+        }
+
+        /// Returns whether the directory is marked, and the ignored tip.
+        fn start_node(&self) -> (bool, Option<Hash>) {
+            let (lock, view) =
+                (self.lock_directory(), StoreView::from_genesis(&self.config.network.consensus));
+            let ignored_tip = update_restore_marker(&lock.to_directory(), &view, &self.config).unwrap();
+            (self.directory.path().join(RESTORE_MARKER_NAME).exists(), ignored_tip)
+        }
+    }
+
+    #[test]
+    fn earlier_copy_that_is_written_over_the_directory_is_marked() {
+        for is_restarted in [true, false] {
+            let fixture = Fixture::new();
+            let path = fixture.directory.path().join(RECORD_NAME);
+            let bytes = fs::read(&path).unwrap();
+            match is_restarted {
+                true => assert_eq!(fixture.start_node(), (false, None)),
+                false => renew_start_record(&fixture.lock_directory().to_directory(), Hash([1; 32])),
+            }
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(fixture.start_node(), (true, None), "{is_restarted}");
+        }
+    }
+
+    #[test]
+    fn renewed_record_new_mode_or_new_lock_file_is_no_copy() {
+        let fixture = Fixture::new();
+        renew_start_record(&fixture.lock_directory().to_directory(), Hash([1; 32]));
+        fs::set_permissions(fixture.directory.path().join(RECORD_NAME), fs::Permissions::from_mode(0o660))
+            .unwrap();
+        fs::remove_file(fixture.directory.path().join(LOCK_FILE_NAME)).unwrap();
+        assert_eq!(fixture.start_node(), (false, None));
+    }
+
+    #[test]
+    fn miner_without_its_chain_and_cached_proof_ignores_its_trusted_tip() {
+        let (mut fixture, hash) = (Fixture::new(), Some(Hash([1; 32])));
+        fixture.config.trusted_tip = hash;
+        assert_eq!(fixture.start_node(), (false, None));
+        fixture.config.miner = Some(MinerConfig { block_interval: None });
+        assert_eq!(fixture.start_node(), (true, hash));
+    }
 }

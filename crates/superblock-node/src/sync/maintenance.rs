@@ -11,7 +11,8 @@ use tokio::{
 
 use super::{SyncContext, future_chains::restore_kept_chains, repair::repair_segments};
 use crate::{
-    Problem, blocking::run_blocking, chain_service::ChainService, priority::run_on_idle_time, sleep_aligned,
+    Problem, blocking::run_blocking, chain_service::ChainService, priority::run_on_idle_time,
+    readiness::renew_start_record, sleep_aligned,
 };
 
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -85,6 +86,7 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
         }),
         repeat_job(chain, PROOF_SAVE_INTERVAL, |chain| {
             chain.save_proof();
+            renew_start_record(&chain.directory, chain.store.view().get_tip().hash);
             Ok(())
         }),
     );

@@ -284,6 +284,20 @@ fn miner_stops_while_all_its_peers_catch_up_with_another_chain() {
     }
 }
 
+#[test]
+fn miner_continues_once_the_download_of_its_peers_has_stalled_but_awaits_a_finished_one() {
+    for (is_ready, claimed_work, expected_second) in
+        [(true, TIP_WORK, Some(0)), (true, CLAIMED_WORK, Some(CLAIM_SECONDS)), (false, TIP_WORK, None)]
+    {
+        let mut node = Simulation::with_downloading_peer(PeerKind::Seed, CLAIMED_WORK, SyncStatus::Behind);
+        node.state.is_ready = is_ready;
+        assert!((0..300).all(|_| node.step(None).is_some() && !node.permits_mining()));
+        node.state.peers[0] = create_seed(1, claimed_work, SyncStatus::Behind);
+        let second = (0..3600).find(|_| node.step(None).is_none() || node.permits_mining());
+        assert_eq!(second, expected_second, "{is_ready}, {claimed_work}");
+    }
+}
+
 /// The first peer may lie, and must not stop the miner. Here it is honest, and cannot forward its proof.
 #[test]
 #[should_panic(expected = "N50: ")]
