@@ -35,13 +35,15 @@ These were compared by argument, and against the cases of both bugs.
 ## A directory that is not the last run's
 
 `trusted_tip` states a fact about one moment, and the configuration outlasts it. Ignoring it after a known loss failed, because a lost disk keeps no record. So the proof is reversed: `last-start.json` must show
-that the value is newer than the directory. No backup has that file, and a copy fails its check of the lock file's creation time.
+that the value is newer than the directory. No backup has that file, and a copy fails its check of its own file's creation time.
 
 | option | why not |
 |---|---|
 | A value with a time, which expires. | It would cover snapshots too, but changes the setting's format, and rests on a clock that a restored machine may lack. |
 | Only a reload sets it. | `--trusted-tip` could never be used. |
 | Detect a copy by the inode number. | Some file systems change it at each mount, and one dead node would again stop every miner there. |
+| Use the creation time of `chain.lock`. | Tried: `rsync` and `cp` over the directory keep it, and the file's removal changes it. |
+| Use a file's change time. | `chown -R`, and Kubernetes' `fsGroup` at a mount, change it. |
 | Take the witness's peers from its gossip. | That omits the addresses that fail, which are the ones that matter. |
 
 ## What no rule can separate

@@ -186,6 +186,8 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [n67-failed-repair-stops-node](n67-failed-repair-stops-node.md) | N67: a repair that could not be written stopped the node |
 | [n68-trusted-tip-releases-no-miner](n68-trusted-tip-releases-no-miner.md) | N68: `trusted_tip` did not release a miner |
 | [n69-slow-stop](n69-slow-stop.md) | N69: SIGTERM had no deadline |
+| [n70-reserved-file-loses-replaced-transactions](n70-reserved-file-loses-replaced-transactions.md) | N70: on a nearly full disk, a stop or a restart lost the transactions of replaced blocks |
+| [n71-stalled-peers-stop-miner](n71-stalled-peers-stop-miner.md) | N71: a download that its peers could never finish stopped a miner for ever |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
 | [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |

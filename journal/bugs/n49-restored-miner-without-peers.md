@@ -33,9 +33,21 @@ Found by a model that tested these fixes and wrote none of them. [The rules](../
 |---|---|---|---|
 | After the loss of its whole disk, or a new installation, a miner obeyed its earlier `trusted_tip`. | The record of the loss was on the lost disk. | A value counts only if `last-start.json` shows that it was set after the first start with this directory. | `trusted_tip_counts_only_if_it_was_set_after_the_first_start_with_the_directory` |
 | A lagging ready peer released a restored miner that knew no peers. | One peer's readiness replaced every voter. | That peer names the peers that it knows, and the miner needs all of them. | `miner_that_knows_no_peer_awaits_the_peers_of_a_ready_follower_that_lags` |
-| A miner in an older copy of its directory voted for its tip. | Only `restore` marked a directory. | The record has the lock file's creation time, which a copy changes. | `miner_in_a_copy_of_its_directory_needs_every_voter` |
+| A miner in an older copy of its directory voted for its tip. | Only `restore` marked a directory. | The record has a creation time, which a copy changes. | `miner_in_a_copy_of_its_directory_needs_every_voter` |
 
 **Cost.** A lone miner on a new copy of an old history needs a reload or a second start for `trusted_tip`. A miner whose directory has moved to another file system counts as restored.
 
-**Still open.** A new copy of the history, a snapshot of the block device, and a copy over the existing lock file show nothing. Expected failure:
+## Three faults of those fixes
+
+Found by a model that tested them and wrote none of them.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| An older copy that `rsync` or `cp` put back went unnoticed, and a payment with 40 confirmations was reversed. | The record had the creation time of `chain.lock`, which those keep. | It has that of its own file, which each start replaces, and each minute with a new tip. | `earlier_copy_that_is_written_over_the_directory_is_marked` |
+| After the removal of `chain.lock`, one dead node stopped the miner. | The same. | The same. | `renewed_record_new_mode_or_new_lock_file_is_no_copy` |
+| A miner without its chain and `proof.cache` obeyed an earlier `trusted_tip`. | Only the cached proof's evidence discarded the value. | Each new marker does. | `miner_without_its_chain_and_cached_proof_ignores_its_trusted_tip` |
+
+**Cost.** Two flushes in each minute with a new tip.
+
+**Still open.** A new copy of the history, a snapshot of the block device, and a copy from the last minute of a run show nothing. Expected failure:
 `miner_that_is_installed_again_from_the_history_awaits_the_peer_that_has_its_blocks`. A witness of 0.5.0 names no peer, and still releases a miner that knows none.

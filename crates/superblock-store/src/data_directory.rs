@@ -128,6 +128,11 @@ impl DataDirectory {
         self.open_file(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, mode)
     }
 
+    /// Shortens the file `name` to `length` bytes.
+    pub fn truncate_file(&self, name: &str, length: u64) -> io::Result<()> {
+        self.open_file(name, OFlags::WRONLY | OFlags::NOFOLLOW, 0)?.set_len(length)
+    }
+
     /// Adds the file that `source_path` leads to as the hard link `name`.
     pub(crate) fn link_file(&self, source_path: &Path, name: &str) -> io::Result<()> {
         Ok(linkat(CWD, source_path, &self.get_locked_files()?.directory, name, AtFlags::SYMLINK_FOLLOW)?)

@@ -148,17 +148,15 @@ impl PoolFile {
         Ok(split_batches(transactions).try_for_each(|batch| files.append_file(&batch))?)
     }
 
-    /// Turns the reserved file into an overflow file, if a killed run has written transactions to it.
+    /// Turns the reserved file into overflow files, if a killed run has written transactions to it.
     fn keep_reserved_transactions(&self) -> Result<(), FileError> {
         let name = reservation::FILE_NAME;
         if !self.0.read_genesis_hash(name).is_ok_and(|hash| hash.is_some()) {
             return Ok(());
         }
-        match self.0.load_file(name)?.transactions.len() {
-            0 => Ok(()),
-            transaction_count => {
-                OverflowFiles::open(self.0.clone())?.add_ignored_file(name, transaction_count)
-            }
+        match self.0.load_file(name)? {
+            saved if saved.transactions.is_empty() => Ok(()),
+            saved => OverflowFiles::open(self.0.clone())?.add_split_file(name, saved),
         }
     }
 

@@ -29,6 +29,8 @@ pub(super) struct SavedTransactions {
     /// `None` in a file of a release before 0.5, which counts as the network of the last run.
     pub genesis_hash: Option<Hash>,
     pub transactions: Vec<Transaction>,
+    /// The offset after the record of each transaction, if the file has records.
+    pub end_offsets: Vec<u64>,
 }
 
 /// The data directory of the pool of one network.
@@ -168,7 +170,9 @@ fn decode_file(bytes: &[u8], own_hash: Hash) -> Result<SavedTransactions, Box<dy
     let mut first_error = None;
     if !bytes.starts_with(MAGIC) {
         match decode(bytes).map_err(Into::into).and_then(check_batch) {
-            Ok(transactions) => return Ok(SavedTransactions { genesis_hash: None, transactions }),
+            Ok(transactions) => {
+                return Ok(SavedTransactions { transactions, ..SavedTransactions::default() });
+            }
             Err(error) => first_error = Some(error),
         }
     }
@@ -180,6 +184,7 @@ fn decode_file(bytes: &[u8], own_hash: Hash) -> Result<SavedTransactions, Box<dy
                     saved.genesis_hash = Some(genesis_hash);
                 }
                 saved.transactions.extend(transactions);
+                saved.end_offsets.resize(saved.transactions.len(), (bytes.len() - later_bytes.len()) as u64);
                 rest = later_bytes;
             }
             Err(error) => {

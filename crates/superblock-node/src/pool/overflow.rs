@@ -8,7 +8,7 @@ use superblock_wire::FileError;
 
 use super::{
     Origin, RankClass, SubmitError, TransactionPool, find_confirmed_ids,
-    format::PoolDirectory,
+    format::{PoolDirectory, SavedTransactions},
     queues::{ENTRY_OVERHEAD, count_entry_bytes},
     reservation::FileReservation,
 };
@@ -113,6 +113,24 @@ impl OverflowFiles {
         let new_name = self.allocate_name(transaction_count);
         let result = self.directory.directory.rename_file(name, &new_name);
         result.map_err(|cause| FileError::Write { path: self.directory.get_path(name), cause })
+    }
+
+    /// Like [`Self::add_ignored_file`], but first moves all batches but one out of the file, whose contents are `saved`. It begins at
+    /// the end and shortens the file, so that the free space for one batch suffices, and later for loading them.
+    pub fn add_split_file(&mut self, name: &str, saved: SavedTransactions) -> Result<(), FileError> {
+        let mut transaction_count = saved.transactions.len();
+        let mut batches = Vec::from_iter(split_batches(saved.transactions.into_iter()));
+        while let Some(batch) = batches.pop()
+            && !batches.is_empty()
+            && saved.genesis_hash == Some(self.directory.genesis_hash)
+            && self.directory.has_free_space(2 * BATCH_BYTES as u64)
+            && self.write_file(&batch, 0).is_ok()
+            && let Some(&length) = saved.end_offsets.get(transaction_count - batch.len() - 1)
+            && self.directory.directory.truncate_file(name, length).is_ok()
+        {
+            transaction_count -= batch.len();
+        }
+        self.add_ignored_file(name, transaction_count)
     }
 
     pub fn append_file(&mut self, transactions: &[Transaction]) -> Result<(), String> {

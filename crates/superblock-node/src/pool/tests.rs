@@ -676,6 +676,21 @@ fn overflow_file_that_exceeds_the_pool_space_is_loaded_in_parts() {
 }
 
 #[test]
+fn start_splits_the_reserved_file_into_batches_although_it_has_a_damaged_record() {
+    let directory = TestDirectory::new();
+    let transactions = Vec::from_iter((0..200).map(|index| create_transaction(index, 16 << 10)));
+    let mut bytes = directory.to_pool_directory().encode_records(&transactions);
+    bytes[1000] ^= 1;
+    bytes.resize(4 << 20, 0);
+    std::fs::write(directory.path().join("pool.reserved"), bytes).unwrap();
+    assert_eq!(restart_pool(&directory).pool.transaction_gauge.get(), 199);
+    let entries = std::fs::read_dir(directory.path()).unwrap();
+    let largest_length = entries.map(|entry| entry.unwrap().metadata().unwrap().len()).max().unwrap();
+    assert!(largest_length < 1100 << 10, "{largest_length}");
+    assert_eq!(list_restored(&directory, &transactions[1..]), [true; 199]);
+}
+
+#[test]
 fn later_write_of_the_reserved_file_keeps_the_offsets_of_its_records() {
     let directory = TestDirectory::new();
     let Fixture { pool, chain, .. } = restart_pool(&directory);
