@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use superblock_net::dial::connect_tcp;
 use superblock_node::peer::submit_chain;
@@ -130,6 +131,22 @@ fn search_for_the_list_does_not_wait_for_a_silent_machine() {
     wait_until("the check has the list", || {
         network.workspace.read_file("report").starts_with(b"Checking 2 peers").then_some(())
     });
+}
+
+#[test]
+fn check_takes_the_newer_list_of_a_machine_that_answered_too_late_for_the_search() {
+    let mut network = ListNetwork::start(1, "");
+    let version = network.publish_list(KEY_FLAG, &[network.get_address(0)]);
+    let retired_peer = network.start_node("");
+    network.write_app_file(&[network.get_address(0), retired_peer]);
+    network.nodes[0].0.send_signal(Signal::STOP);
+    let mut command = network.workspace.build_command("peer-list check --network app.toml");
+    let mut process = Process::spawn(command.stdout(network.workspace.create_file("report")));
+    let read_report = || String::from_utf8(network.workspace.read_file("report")).unwrap();
+    wait_until("the search has ended", || read_report().starts_with("Checking 2 peers").then_some(()));
+    network.nodes[0].0.send_signal(Signal::CONT);
+    process.wait_for_exit();
+    assert!(read_report().contains(&format!("of list version {version}")), "{}", read_report());
 }
 
 #[test]

@@ -65,8 +65,12 @@ struct CheckReport {
     machines: Vec<MachineReport>,
 }
 
-/// Returns the list with which a new wallet ends up.
-async fn fetch_newest_list(prober: &Prober<'_>, shipped_network: &NetworkFile) -> PeerList {
+/// Returns the list with which a new wallet ends up. Unless `awaits_all_machines`, [`LIST_DELAY`] ends the search.
+async fn fetch_newest_list(
+    prober: &Prober<'_>,
+    shipped_network: &NetworkFile,
+    awaits_all_machines: bool,
+) -> PeerList {
     let mut network = shipped_network.clone();
     let (mut list, mut asked_peers) = (network.to_peer_list(), BTreeSet::new());
     let mut round_timeout = None;
@@ -94,7 +98,7 @@ async fn fetch_newest_list(prober: &Prober<'_>, shipped_network: &NetworkFile) -
                 None => responses.next().await,
             };
             let Some(response) = response else { break };
-            if response.is_some() {
+            if response.is_some() && !awaits_all_machines {
                 round_timeout = round_timeout.max(Some(start_time.elapsed() + LIST_DELAY));
             }
             if let Some(Response::PeerList(Some(bytes))) = response
@@ -261,15 +265,26 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitSta
     let prober = Prober { network: &probed_network, timeout: arguments.timeout };
     let list = match &arguments.peer_list {
         Some(path) => read_list(path, &network)?.0,
-        None => fetch_newest_list(&prober, &network).await,
+        None => fetch_newest_list(&prober, &network, false).await,
     };
     ensure!(!list.peers.is_empty(), "{} lists no peer; give --peer-list", arguments.network.display());
-    let origin = match list.version {
-        0 => "the network file".to_owned(),
-        version => format!("list version {version}"),
+    let announce_and_check_list = async |list: &PeerList| {
+        let origin = match list.version {
+            0 => "the network file".to_owned(),
+            version => format!("list version {version}"),
+        };
+        output
+            .print_text(format_args!("Checking {} of {origin}", report_members(&list.peers, &list.roles)))?;
+        check_list(&prober, list).await
     };
-    output.print_text(format_args!("Checking {} of {origin}", report_members(&list.peers, &list.roles)))?;
-    let report = check_list(&prober, &list).await?;
+    let mut report = announce_and_check_list(&list).await?;
+    let has_newer_list = |machine: &MachineReport| machine.list_version > Some(list.version);
+    if arguments.peer_list.is_none() && report.machines.iter().any(has_newer_list) {
+        let newest_list = fetch_newest_list(&prober, &network, true).await;
+        if newest_list.version > list.version {
+            report = announce_and_check_list(&newest_list).await?;
+        }
+    }
     output.print_result(&report, &report)?;
     Ok(if report.is_healthy { ExitStatus::Success } else { ExitStatus::Undecided })
 }
