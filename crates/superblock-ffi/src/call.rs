@@ -3,12 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use superblock_client::{Client, ClientError};
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    time,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     error::WalletError,
-    watchdog::{STALL_MESSAGE, run_watched},
+    watchdog::{STALL_MESSAGE, run_watched, wait_for_stall},
 };
 
 /// Cancels the calls that it is passed to, from any thread.
@@ -79,7 +82,11 @@ pub(crate) fn run_started_call<T: Into<R>, R: Send + 'static>(
     let (call_client, undo_client, call_token) = (client.clone(), client.clone(), token.clone());
     let run = move || block_on_call(&runtime, &call_token, call(&call_client));
     let undo = move |result: Result<R, _>| _ = result.map(|result| undo(&undo_client, result));
-    run_watched(client, timeout, &token, run, undo).unwrap_or_else(|| match token.is_cancelled() {
+    let abandonment = async {
+        _ = time::timeout(timeout, token.cancelled()).await;
+        wait_for_stall(client).await;
+    };
+    run_watched(abandonment, run, undo).unwrap_or_else(|| match token.is_cancelled() {
         true => Err(WalletError::Cancelled),
         false => Err(WalletError::StateFile(STALL_MESSAGE.to_owned())),
     })

@@ -1,6 +1,7 @@
 //! The client and its options.
 
 use std::{
+    future::pending,
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -9,7 +10,7 @@ use std::{
 use superblock_client::{
     Client, ClientError, ClientOptions, Environment, SendOptions, SendStatus, SyncOptions,
 };
-use tokio_util::sync::CancellationToken;
+use tokio::time::sleep;
 
 use crate::{
     call::{
@@ -23,7 +24,7 @@ use crate::{
     payments::{BlocksResult, PaymentResult, PaymentsResult},
     results::{StoredTip, SyncProgress, SyncResult},
     sends::{SendResult, SentPayment},
-    watchdog::run_watched,
+    watchdog::{run_watched, wait_for_stall},
 };
 
 /// The optional settings of a client.
@@ -129,15 +130,6 @@ impl WalletClient {
         let undo = move |client: &Client, result| _ = get_sync(result).restore_notices(client);
         run_call(&self.0, timeout, cancellation, async move |client| call(client, timeout).await, undo)
     }
-
-    /// Runs the `write` of a call that has already ended. Returns `None` if the state file stalls.
-    pub(crate) fn run_late_write<R: Send + 'static>(
-        client: &Arc<Client>,
-        write: impl FnOnce(&Client) -> R + Send + 'static,
-    ) -> Option<R> {
-        let write_client = client.clone();
-        run_watched(client, Duration::ZERO, &CancellationToken::new(), move || write(&write_client), drop)
-    }
 }
 
 #[uniffi::export]
@@ -226,7 +218,15 @@ impl WalletClient {
         let undo = move |result: Result<SendResult, _>| {
             undo_client.restore_notices(None, &[], result.ok().and_then(|result| result.state_recovery));
         };
-        run_watched(&self.0, timeout, &token, send, undo)
+        let abandonment = async {
+            sleep(timeout).await;
+            wait_for_stall(&self.0).await;
+            // A cancellation can discard the result with `save_error`, and an exit would then lose the send silently.
+            if token.is_cancelled() {
+                pending().await
+            }
+        };
+        run_watched(abandonment, send, undo)
             .unwrap_or_else(|| Ok(SendResult::new_stalled(id, start.elapsed())))
     }
 
@@ -309,19 +309,17 @@ impl WalletClient {
     /// Takes back a `result` that the app has not seen, so that later calls report its `reorg`, `state_recovery` and
     /// stable sends again. The asynchronous calls do that when they are cancelled.
     pub fn restore_result(&self, result: SyncResult) -> Result<(), WalletError> {
-        Self::run_late_write(&self.0, move |client| result.restore_notices(client).map(drop))
-            .unwrap_or(Ok(()))
+        result.restore_notices(&self.0).map(drop)
     }
 
     /// Like `restore_result`, for the `result` of sending `transaction`. After "not sent" or `save_error`, it stores
     /// the transaction, or else the next result has `state_recovery`.
     pub fn restore_send(&self, transaction: Vec<u8>, result: SendResult) -> Result<(), WalletError> {
-        Self::run_late_write(&self.0, move |client| {
-            client.restore_notices(None, &[], result.state_recovery);
-            if result.status == SendStatus::NotSent || result.save_error.is_some() {
-                client.store_abandoned_send(&transaction, Duration::ZERO);
-            }
-        });
+        self.0.restore_notices(None, &[], result.state_recovery);
+        if result.status == SendStatus::NotSent || result.save_error.is_some() {
+            // Even with a strict timeout, it must wait for the write of an abandoned call.
+            self.0.store_abandoned_send(&transaction, Duration::MAX);
+        }
         Ok(())
     }
 

@@ -76,9 +76,7 @@ impl Follower {
 
     /// Like `WalletClient.restore_result`. The next wait syncs at once, and its events begin with those of `update`.
     pub fn restore_update(&self, update: FollowUpdate) -> Result<(), WalletError> {
-        let watchlist = self.watchlist.clone();
-        WalletClient::run_late_write(&self.client, move |client| update.restore(client, &watchlist))
-            .unwrap_or(Ok(()))
+        update.restore(&self.client, &self.watchlist)
     }
 
     /// Blocks until there is a new tip, a changed payment or an undecided sync.

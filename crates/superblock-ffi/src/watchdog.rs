@@ -3,43 +3,36 @@
 
 use std::{
     panic::resume_unwind,
-    sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError},
-    thread::{self, JoinHandle},
+    sync::{Arc, Mutex, PoisonError},
+    thread,
     time::Duration,
 };
 
-use superblock_client::{Client, ProcessLocal};
+use superblock_client::Client;
 use tokio::{sync::oneshot, time::sleep};
-use tokio_util::sync::CancellationToken;
 
 use crate::call::create_offline_runtime;
 
-/// A call that is past its timeout or cancelled is abandoned once one operation on the state file has taken so long.
-const STALL_LIMIT: Duration = Duration::from_millis(850);
-const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// An operation on the state file that takes so long is stalled. A write has two flushes, and on a slow disk each takes 2 s.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) const STALL_MESSAGE: &str =
     "the state file has not answered before the call's timeout or cancellation";
 
-/// The threads of the abandoned calls. A forked child has none of its parent's.
-fn lock_abandoned_threads() -> MutexGuard<'static, Vec<JoinHandle<()>>> {
-    static THREADS: LazyLock<ProcessLocal<Mutex<Vec<JoinHandle<()>>>>> = LazyLock::new(ProcessLocal::default);
-    THREADS.get_or_inherit(|_| Mutex::default()).lock().unwrap_or_else(PoisonError::into_inner)
+/// Completes once one operation on the state file of `client` has run for a further [`STALL_LIMIT`].
+pub(crate) async fn wait_for_stall(client: &Client) {
+    let mut stall_duration = Duration::ZERO;
+    while stall_duration < STALL_LIMIT {
+        sleep(CHECK_INTERVAL).await;
+        // The operation's age includes a suspension of the process, which must count as only one interval.
+        stall_duration = client.get_storage_wait().min(stall_duration + CHECK_INTERVAL);
+    }
 }
 
-/// Blocks until the calls that have returned during a stall of the state file have stored their sends. The Python package
-/// calls it at exit.
-#[uniffi::export]
-pub fn wait_for_abandoned_calls() {
-    let threads = std::mem::take(&mut *lock_abandoned_threads());
-    threads.into_iter().for_each(|thread| drop(thread.join()));
-}
-
-/// Returns the result of `call`, or `None` if the state file of `client` stalls after `timeout` or `cancellation`. `undo`
-/// then gets that result later. If no thread can start, the call has no such limit.
+/// Returns the result of `call`, or `None` if `abandonment` completes first. `undo` then gets that result later, unless the
+/// process exits. If no thread can start, the call is never abandoned.
 pub(crate) fn run_watched<R: Send + 'static>(
-    client: &Client,
-    timeout: Duration,
-    cancellation: &CancellationToken,
+    abandonment: impl Future<Output = ()>,
     call: impl FnOnce() -> R + Send + 'static,
     undo: impl FnOnce(R) + Send + 'static,
 ) -> Option<R> {
@@ -56,30 +49,14 @@ pub(crate) fn run_watched<R: Send + 'static>(
     else {
         return Some(run_call());
     };
-    let wait_for_stall = async {
-        tokio::select! {
-            () = sleep(timeout) => {}
-            () = cancellation.cancelled() => {}
-        }
-        // After a suspension of the process, a sound operation only seems stalled.
-        sleep(CHECK_INTERVAL).await;
-        while client.get_storage_wait() < STALL_LIMIT {
-            sleep(CHECK_INTERVAL).await;
-        }
-    };
     let outcome = create_offline_runtime().block_on(async {
         tokio::select! {
             result = &mut receiver => Some(result.ok()),
-            () = wait_for_stall => None,
+            () = abandonment => None,
         }
     });
     receiver.close();
-    let Some(result) = outcome.or_else(|| receiver.try_recv().ok().map(Some)) else {
-        let mut threads = lock_abandoned_threads();
-        threads.retain(|thread| !thread.is_finished());
-        threads.push(thread);
-        return None;
-    };
+    let result = outcome.or_else(|| receiver.try_recv().ok().map(Some))?;
     if let Err(panic) = thread.join() {
         resume_unwind(panic);
     }

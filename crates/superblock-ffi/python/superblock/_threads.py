@@ -9,7 +9,7 @@ from contextlib import suppress
 from typing import Any, Generic, TypeVar
 
 from ._errors import WalletError
-from .superblock import Cancellation, disable_progress_listeners, wait_for_abandoned_calls
+from .superblock import Cancellation, disable_progress_listeners
 
 Result = TypeVar("Result")
 
@@ -28,7 +28,6 @@ def end_running_calls() -> None:
         cancellation.cancel()
     for thread in calls:
         thread.join()
-    wait_for_abandoned_calls()
 
 
 class UndoableCall(Generic[Result]):
