@@ -267,20 +267,26 @@ impl<'a> ListUpdate<'a> {
 
     /// Stores the results of an update that has ended with `outcome`. Returns whether there is a new list.
     pub fn finish(self, outcome: &QueryOutcome) -> bool {
-        if self.remembers_failures && self.next_machines.is_empty() && !outcome.has_unasked_peer {
+        let has_unasked_peer = outcome.has_unasked_peer(|peer| self.entry_keys.contains(&self.keys[peer]));
+        if self.remembers_failures {
             let failed =
                 self.sources.iter().filter(|(_, version)| *version >= self.requirement.minimum_version);
             for (endpoint, _) in failed {
                 let (key, memory) = (self.keys[endpoint.peer], &mut self.state.peer_memory);
-                // An entry's lag counts from its first failure.
-                if !self.entry_keys.contains(&key) || memory.get_list_failure_time(&key).is_none() {
-                    memory.record_list_failure(key, self.unix_time);
+                if !self.entry_keys.contains(&key) {
+                    if self.next_machines.is_empty() && !has_unasked_peer {
+                        memory.record_list_failure(key, self.unix_time);
+                    }
+                } else if !memory.has_list_failure(&key, self.unix_time) {
+                    // An entry's lag counts from its first failure of any cause, so a renewed record starts no other.
+                    let past_lag = memory.get_list_failure_time(&key).map_or(0, |_| ENTRY_LAG_SECONDS);
+                    memory.record_list_failure(key, self.unix_time.saturating_sub(past_lag));
                 }
             }
         }
         let Some(list) = self.newest_list else { return false };
         let newer_count = self.answers.iter().filter(|(_, version)| *version > list.version).count();
-        let is_superseded = (newer_count > 0 && outcome.has_unasked_peer)
+        let is_superseded = (newer_count > 0 && has_unasked_peer)
             || (self.accepts_any_version && 2 * newer_count > self.answers.len());
         if !is_superseded {
             self.state.peer_list = Some(list);

@@ -57,12 +57,21 @@ pub struct QueryOutcome {
     pub round_trip_count: usize,
     /// The peers that delayed the queries, unless the device's own network may be at fault.
     pub slow_peers: BTreeSet<usize>,
-    /// Whether the budget, or a failure of the device or its proxy, kept a request from a peer.
-    pub has_unasked_peer: bool,
+    is_over_budget: bool,
+    /// The candidates that a failure of the device or its proxy has kept a request from.
+    interrupted_peers: BTreeSet<usize>,
     /// The time in which the call did nothing but wait for tickets.
     pub queued_duration: Duration,
     /// Set if it has not waited for a ticket that was due too late: the time until the earliest such ticket is due.
     pub retry_after: Option<Duration>,
+}
+
+impl QueryOutcome {
+    /// Returns whether the budget, or a failure of the device or its proxy, kept a request from a peer. A listed entry
+    /// can cause such a failure, and no result depends on its answer, so a candidate that `is_listed_entry` does not count.
+    pub(super) fn has_unasked_peer(&self, is_listed_entry: impl Fn(usize) -> bool) -> bool {
+        self.is_over_budget || self.interrupted_peers.iter().any(|peer| !is_listed_entry(*peer))
+    }
 }
 
 /// Runs a [`QueryHandler`].
@@ -226,7 +235,8 @@ impl StateMachine for QueryMachine<'_> {
             Ok(QueryOutcome {
                 round_trip_count: table.round_trip_count(),
                 slow_peers: self.list_slow_peers(),
-                has_unasked_peer: table.is_over_budget() || !self.exchanges.interrupted_peers.is_empty(),
+                is_over_budget: table.is_over_budget(),
+                interrupted_peers: self.exchanges.interrupted_peers.clone(),
                 queued_duration: self.queued_duration,
                 retry_after: self.exchanges.refused_due_time.map(|time| time.saturating_sub(clock.elapsed())),
             })

@@ -27,11 +27,14 @@ pub(super) struct Poller {
     peers: Vec<EntryAddress>,
     /// Those that the monitors gave to the last sync.
     challenges: Vec<Challenge>,
-    /// The machines that have missed a poll since the last sync, and the entries that lag behind it.
+    /// The machines that have missed a poll since the last sync.
     failed_machines: Vec<EntryAddress>,
+    /// The entries whose answers have lagged behind the last sync, since the last poll of a peer. Their names can have
+    /// other machines.
+    stale_entries: Vec<EntryAddress>,
     /// The keys with a false poll, each until a clock reading.
     penalties: LiteMap<PublicKey, Duration>,
-    /// The unanswered polls in a row.
+    /// The unanswered polls in a row. A sync that no peer has answered counts as the first.
     pub(super) missed_count: u32,
     /// The syncs in a row that a false poll has started.
     pub(super) false_count: u32,
@@ -58,11 +61,17 @@ impl Poller {
             _ => true,
         });
         self.peers = peers.map(|peer| peer.peer.clone().into()).collect();
-        (self.challenges, self.failed_machines, self.missed_count) = (challenges, Vec::new(), 0);
+        (self.challenges, self.failed_machines, self.stale_entries) = (challenges, Vec::new(), Vec::new());
+        self.missed_count = u32::from(report.count_answered_peers() == 0);
     }
 
-    /// Returns a random machine of the first group that has one.
-    fn select_machine(&self, list: &PeerList, websocket_use: WebSocketUse) -> EntryAddress {
+    /// Returns a random machine of the first group that has one. `skips_entries` has no effect if no peer can be reached.
+    fn select_machine(
+        &self,
+        list: &PeerList,
+        websocket_use: WebSocketUse,
+        skips_entries: bool,
+    ) -> EntryAddress {
         let (mut entries, mut websocket_entries): (Vec<_>, Vec<_>) =
             list.roles.entries.iter().cloned().partition(|entry| entry.websocket.is_none());
         let mut peers = self.peers.clone();
@@ -72,12 +81,14 @@ impl Poller {
         if websocket_use != WebSocketUse::Fallback && !websocket_entries.is_empty() {
             (entries, peers) = (std::mem::take(&mut websocket_entries), Vec::new());
         }
-        // All entries may be dead, and trying each of many would take minutes.
-        let skips_entries = self.missed_count > 0 && self.missed_count.is_multiple_of(2) && !peers.is_empty();
-        let groups = if skips_entries { [&peers, &entries] } else { [&entries, &peers] };
+        if skips_entries && !peers.is_empty() {
+            entries.clear();
+        }
         let mut generator = create_generator();
-        for group in groups {
-            let live = Vec::from_iter(group.iter().filter(|machine| !self.failed_machines.contains(machine)));
+        for group in [&entries, &peers] {
+            let live = Vec::from_iter(group.iter().filter(|machine| {
+                !self.failed_machines.contains(machine) && !self.stale_entries.contains(machine)
+            }));
             let truthful =
                 live.iter().copied().filter(|machine| !self.penalties.contains_key(&machine.node.key));
             if let Some(machine) =
@@ -107,8 +118,8 @@ impl Poller {
         }
     }
 
-    /// Polls one machine of the list of `state`. Returns `None` if it does not answer. An entry with less than
-    /// `verified_work` would announce no new tip, so it is avoided.
+    /// Polls one machine of the list of `state`, and at once another if that is a silent entry. Returns `None` if none
+    /// answers. An entry with less than `verified_work` would announce no new tip, so it is avoided.
     pub(super) async fn run_poll<P: Platform>(
         &mut self,
         client: &Wallet<P>,
@@ -117,8 +128,44 @@ impl Poller {
         interruption: &Flag,
     ) -> Option<Announcement> {
         let list = client.get_list_rules().select_list(state);
-        let machine =
-            self.select_machine(&list, state.select_websocket_use(client.options.sync.websocket_use));
+        let websocket_use = state.select_websocket_use(client.options.sync.websocket_use);
+        // All entries may be dead, and trying each of many would delay the recovery from an outage.
+        let entry_attempt_count = if self.missed_count == 0 { 2 } else { 1 };
+        for attempt_count in 0..=entry_attempt_count {
+            let machine = self.select_machine(&list, websocket_use, attempt_count == entry_attempt_count);
+            let is_from_entry = list.roles.entries.contains(&machine);
+            if !is_from_entry {
+                self.stale_entries.clear();
+            }
+            if let Some(answer) = self.poll_machine(client, state, &machine, interruption).await {
+                if is_from_entry
+                    && Some(answer.work) < verified_work
+                    && !self.stale_entries.contains(&machine)
+                {
+                    self.stale_entries.push(machine);
+                }
+                self.missed_count = 0;
+                return Some(Announcement { is_from_entry, ..answer });
+            }
+            let is_last = !is_from_entry || machine.websocket.is_some() || interruption.is_set();
+            if !self.failed_machines.contains(&machine) {
+                self.failed_machines.push(machine);
+            }
+            if is_last {
+                break;
+            }
+        }
+        self.missed_count = self.missed_count.saturating_add(1);
+        None
+    }
+
+    async fn poll_machine<P: Platform>(
+        &mut self,
+        client: &Wallet<P>,
+        state: &State,
+        machine: &EntryAddress,
+        interruption: &Flag,
+    ) -> Option<Announcement> {
         let mut session = match machine.as_direct_address() {
             Some(address) => client.create_session(std::slice::from_ref(address), Vec::new()),
             None => client.create_session(&[], vec![machine.clone()]),
@@ -131,14 +178,6 @@ impl Poller {
         let mut poll = Poll::new(NonceSeed { salt: create_generator().random(), challenges });
         let _ = queries.run_handler(&mut poll).await;
         self.byte_count += session.count_bytes();
-        let is_from_entry = list.roles.entries.contains(&machine);
-        let answer = poll.finish(&client.network.consensus, &machine.node);
-        self.missed_count = if answer.is_some() { 0 } else { self.missed_count.saturating_add(1) };
-        if answer.as_ref().is_none_or(|answer| is_from_entry && Some(answer.work) < verified_work)
-            && !self.failed_machines.contains(&machine)
-        {
-            self.failed_machines.push(machine);
-        }
-        Some(Announcement { is_from_entry, ..answer? })
+        poll.finish(&client.network.consensus, &machine.node)
     }
 }

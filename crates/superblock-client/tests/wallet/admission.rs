@@ -328,3 +328,13 @@ async fn calls_end_at_their_timeouts_despite_tickets_and_stalls() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn pool_of_a_listed_entry_makes_no_payment_pending() {
+    let mut network = create_network();
+    network.network_file.roles.entries = network.network_file.peers.drain(23..).map(Into::into).collect();
+    let transaction = build_transaction("absent", 7);
+    network.peers[23].transactions.lock().unwrap().push(transaction.clone());
+    let report = network.open_client().confirm(transaction.compute_id(), TIMEOUT).await.unwrap();
+    assert_eq!(report.get_status(), PaymentStatus::NotFound, "W92");
+}

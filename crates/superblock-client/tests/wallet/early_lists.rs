@@ -119,6 +119,19 @@ async fn false_version_of_an_entry_delays_one_sync() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn false_version_of_a_listed_entry_delays_one_sync_a_day() {
+    let mut listed = ListedNetwork::new_with_hellos(8);
+    listed.network.network_file.roles.entries = vec![listed.addresses[31].clone().into()];
+    listed.serve_list(31..32, u64::MAX, &[]);
+    listed.delay_lists(31..32, 2 * TIMEOUT);
+    for _ in 0..3 {
+        listed.expire_list_failures();
+        assert!(listed.expect_peers(0..8).await < Duration::from_secs(5));
+        assert!(listed.expect_peers(0..8).await < Duration::from_secs(1), "W94");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn list_that_cannot_be_downloaded_prevents_no_sync() {
     let listed = ListedNetwork::new_with_hellos(8);
     listed.publish_list(5, 8..16);

@@ -8,11 +8,12 @@ use std::{
     time::Duration,
 };
 
-use superblock_client::{ClientOptions, Clock, DatagramSocket, PaymentStatus, PeerAddress};
+use superblock_client::{Client, ClientOptions, Clock, DatagramSocket, PaymentStatus, PeerAddress};
 use tokio::time::Instant;
 
 use crate::{
     hostile_peers::{FORK_HEIGHT, HONEST_HEIGHT, split_network},
+    peer_list::{ListedNetwork, PUBLISHER_KEY_BYTE},
     support::*,
 };
 
@@ -407,4 +408,35 @@ async fn a_local_failure_after_the_claims_names_no_peer() {
     let report = network.open_with_options(options).sync(Duration::from_secs(10)).await.unwrap();
     assert!(report.result.is_err());
     assert_eq!(report.stalled_peers, []);
+}
+
+/// Returns a client whose connects to its only listed entry, the last peer, fail as if the device were at fault.
+fn open_with_failing_entry(listed: &mut ListedNetwork) -> Client {
+    let (entry, network) = (listed.addresses[31].clone(), &mut listed.network);
+    let mut options = network.build_options();
+    fail_connects(&mut options, vec![entry.port], || io::Error::from_raw_os_error(EMFILE));
+    network.network_file.roles.entries = vec![entry.into()];
+    network.open_with_options(options)
+}
+
+#[tokio::test(start_paused = true)]
+async fn local_failure_at_a_listed_entry_delays_a_new_list_by_only_a_minute() {
+    let mut listed = ListedNetwork::new_with_hellos(8);
+    let client = open_with_failing_entry(&mut listed);
+    listed.serve_list(0..8, 5, &listed.sign_list(PUBLISHER_KEY_BYTE, 5, 0..8));
+    // A higher version discards the list only if a peer has not been asked.
+    listed.serve_list(0..1, 6, &[]);
+    for _ in 0..2 {
+        expect_verified(&client).await;
+        tokio::time::sleep(Duration::from_secs(61)).await;
+    }
+    assert_eq!(client.sync(TIMEOUT).await.unwrap().list_version, 5, "W93");
+}
+
+#[tokio::test(start_paused = true)]
+async fn local_failure_at_a_listed_entry_discards_no_denial() {
+    let mut listed = ListedNetwork::new_with_hellos(8);
+    let client = open_with_failing_entry(&mut listed);
+    let report = client.confirm(build_transaction("absent", 7).compute_id(), TIMEOUT).await.unwrap();
+    assert_eq!(report.get_status(), PaymentStatus::NotFound, "W93");
 }

@@ -80,7 +80,7 @@ impl ListedNetwork {
     }
 
     /// A peer that failed to deliver is asked again when the clock has moved by a day.
-    fn expire_list_failures(&self) {
+    pub fn expire_list_failures(&self) {
         let offset = &self.network.clock.offset_seconds;
         offset.store(if offset.load(Ordering::Relaxed) > 0 { -50_000 } else { 50_000 }, Ordering::Relaxed);
     }

@@ -174,6 +174,23 @@ async fn polls_go_to_the_listed_entries_even_if_one_is_dead() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stale_answer_of_an_entry_sends_only_one_poll_to_the_peers() {
+    let mut network = TestNetwork::new(9);
+    network.network_file.roles.entries = network.network_file.peers.drain(8..).map(Into::into).collect();
+    // One of the four machines behind the entry's address is stale.
+    let (entry, claim_count) = (network.peers[8].clone(), std::sync::atomic::AtomicU64::new(0));
+    let provers = [TIP_HEIGHT, TIP_HEIGHT - 1].map(build_main_prover);
+    network.peers[8].set_datagram_filter(move |request, reply| {
+        if matches!(request, DatagramRequest::Claim { .. }) {
+            entry.set_prover(&provers[usize::from(claim_count.fetch_add(1, Ordering::Relaxed) % 4 == 0)]);
+        }
+        Some(reply)
+    });
+    let counts = count_polls(&network).await;
+    assert!(3 * counts[..8].iter().sum::<usize>() < counts[8], "W96: {counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn follower_whose_entries_are_dead_polls_the_peers() {
     let mut network = TestNetwork::new(10);
     network.network_file.roles.entries = network.network_file.peers.drain(8..).map(Into::into).collect();

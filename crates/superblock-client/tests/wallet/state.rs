@@ -104,6 +104,19 @@ async fn lock_file_of_version_4_reveals_a_restore_and_keeps_its_withdrawal() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "W97")]
+async fn lock_file_of_version_4_revives_no_withdrawal_of_a_resumed_send() {
+    let network = TestNetwork::new(1);
+    let path = network.get_state_path();
+    let lock_bytes = [&[2][..], &[0; 96], &compute_transaction_id(b"pending").0].concat();
+    fs::write(path.with_added_extension("lock"), lock_bytes).unwrap();
+    network.open_client().resume_send(b"pending").await.unwrap();
+    fs::remove_file(path.with_added_extension("send-index")).unwrap();
+    fs::remove_file(path).unwrap();
+    assert!(!network.open_client().send(b"pending", Duration::ZERO).await.unwrap().is_withdrawn, "W97");
+}
+
+#[tokio::test(start_paused = true)]
 async fn stored_tip_is_the_last_verified_one_with_its_age() {
     let network = TestNetwork::new(8);
     let memory_client = Client::new(network.network_file.clone(), None, network.build_options()).unwrap();

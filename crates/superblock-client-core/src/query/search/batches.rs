@@ -108,6 +108,9 @@ impl Batches {
     /// Returns the next requests to an idle peer. Without any, it waits for a batch.
     fn build_round(&mut self, proofs: &Proofs<'_>, position: usize, claim: &Claim) -> Vec<Request> {
         let peer = &mut self.peers[position];
+        // Only the proofs of the listed entry count, so it is not asked about its pool.
+        let is_entry = proofs.is_entry(peer.endpoint.peer);
+        let list_pool_ids = || if is_entry { Vec::new() } else { proofs.list_unseen_ids() };
         let mut requests = Vec::new();
         if peer.next_round == NextRound::Locations {
             (requests, peer.next_round) = (proofs.build_inclusions(&peer.batch), NextRound::Openings);
@@ -115,9 +118,7 @@ impl Batches {
             let is_denied = |id: &Hash| {
                 peer.batch.contains(&Item::Payment(*id)) && proofs.has_answer(&Item::Payment(*id))
             };
-            let ids = Vec::from_iter(
-                proofs.list_unseen_ids().into_iter().filter(is_denied).take(MAXIMUM_PENDING_IDS),
-            );
+            let ids = Vec::from_iter(list_pool_ids().into_iter().filter(is_denied).take(MAXIMUM_PENDING_IDS));
             peer.pool_ids.extend(&ids);
             requests.extend((!ids.is_empty()).then_some(Request::Pending { ids }));
         }
@@ -131,9 +132,8 @@ impl Batches {
         self.needs_assignment |= !mem::take(&mut peer.batch).is_empty();
         if proofs.unproven.iter().all(|item| self.list_asked_positions(item).contains(&position)) {
             self.peers[position].next_round = NextRound::None;
-            let is_entry = proofs.is_entry(self.peers[position].endpoint.peer);
             self.supporter_count += usize::from(!is_entry && proofs.is_verified_tip(claim));
-            let mut ids = proofs.list_unseen_ids();
+            let mut ids = list_pool_ids();
             ids.retain(|id| !self.peers[position].pool_ids.contains(id));
             requests
                 .extend(ids.chunks(MAXIMUM_PENDING_IDS).map(|ids| Request::Pending { ids: ids.to_vec() }));

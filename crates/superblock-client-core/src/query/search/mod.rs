@@ -165,12 +165,13 @@ impl<'a> Search<'a> {
     pub fn finish(self, outcome: &QueryOutcome) -> SearchResults {
         let asked_peer_count =
             self.batches.count_peers(&self.proofs) + self.reserve.len() * usize::from(self.needs_reserve());
+        let has_unasked_peer = outcome.has_unasked_peer(|peer| self.proofs.is_entry(peer));
         let mut results = self.proofs.search_results;
         for id in self.searched_ids.into_iter().flatten() {
             results.payments.entry(id).or_insert(Payment::new_unknown(id)).asked_peer_count =
                 asked_peer_count;
         }
-        if outcome.has_unasked_peer || !self.peers.entries.is_empty() {
+        if has_unasked_peer || !self.peers.entries.is_empty() {
             // That peer may have the payments.
             results.denials.clear();
         }
