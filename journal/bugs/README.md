@@ -135,6 +135,10 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w84-node-aborts-slow-connect](w84-node-aborts-slow-connect.md) | W84: Node never reaches a distant entry with two address families |
 | [w85-send-stays-with-websocket-entry](w85-send-stays-with-websocket-entry.md) | W85: after one call behind a firewall, sends went to one entry |
 | [w89-false-recovery-after-slow-write](w89-false-recovery-after-slow-write.md) | W89: an aborted send with a slow write gave a false `stateRecovery` |
+| [w90-slow-write-loses-cancelled-send](w90-slow-write-loses-cancelled-send.md) | W90, W91: a slow write lost a cancelled send, or failed a verified sync |
+| [w92-entry-decides-confirmations-and-lists](w92-entry-decides-confirmations-and-lists.md) | W92 to W94: a listed entry changed a payment's status, withheld a list, or delayed every sync |
+| [w95-entries-delay-or-divert-polls](w95-entries-delay-or-divert-polls.md) | W95, W96: dead entries delayed a follower, and a stale machine sent its polls to the peers |
+| [w97-lock-file-revives-withdrawal](w97-lock-file-revives-withdrawal.md) | W97: the lock file of 0.4.0 revives a resumed withdrawal (open) |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |
 | [n3-suspended-readiness](n3-suspended-readiness.md) | N3: a stranger suspended readiness |

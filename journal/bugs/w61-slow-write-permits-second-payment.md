@@ -29,14 +29,14 @@ No timeout interrupts a system call on a file, so the bindings waited as long as
 |---|---|
 | An asynchronous file storage, like the browser's | Every read would use a copy, and `list_sends` and the check before an upload need a fresh one. Not built. |
 | A thread for each operation | Each needs its call's deadline, and a writer of another call can hold the lock. Not built. |
-| **The bindings run each call on a thread, and watch it** | Built. After the timeout or cancellation, the caller returns once one operation has taken 850 ms. The thread finishes, and restores the notices of its result. |
+| **The bindings run each call on a thread, and watch it** | Built. After the timeout or cancellation, the caller returns once one operation has taken 10 s. The thread finishes, and restores the notices of its result. |
 
-A send then returns `unknown` with `save_error`, and any other call a state error or its cancellation. Python's exit waits for those threads, because a send that Ctrl-C has interrupted has no other result.
+A send then returns `unknown` with `save_error`, and any other call a state error or its cancellation. A cancelled send is never abandoned. The first version did that, and had a limit of 850 ms: see [W90 and W91](w90-slow-write-loses-cancelled-send.md).
 Tests: `test_stalled_storage.py`, in which the send index is a FIFO.
 
-**Cost.** A thread for each call, on which the progress listener now runs. A write of over 850 ms at the call's end gives `save_error`, although it may succeed.
+**Cost.** A thread for each call, on which the progress listener now runs. A write of over 10 s at the call's end gives `save_error`, although it may succeed.
 
-**Open.** The Rust library still waits for the file. A binding's call is also late by a sequence of operations that each take less than 850 ms.
+**Open.** The Rust library still waits for the file. A binding's call is also late by a sequence of operations that each take less than 10 s, and a cancelled send or offline call waits for the file. Expected failure: `test_cancelled_offline_call_returns`.
 
 ## K22 and K42
 
