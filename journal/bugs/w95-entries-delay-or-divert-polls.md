@@ -6,9 +6,9 @@ Found by a model that tested the wallet and wrote none of it.
 
 | rule | slowest of 43 outages, in the virtual network | over 10 s |
 |---|---|---|
-| Every second poll after a miss goes to a peer | 18.3 s | 9 |
-| A missed poll is repeated at once, at a peer after two entries | 14.5 s | 5 |
-| **The same, but after one entry during an outage** | 11.7 s (3 runs) | 2 or 3 |
+| Every second poll after a miss goes to a peer | 18.3 s (1 run) | 9 |
+| A missed poll is repeated at once, at a peer after two entries | 14.5 s (1 run) | 5 |
+| **The same, but after one entry during an outage** | 14.6 s (50 runs) | 2.5 on average |
 
 Test: `dead_entries_delay_the_recovery_from_an_outage_by_at_most_one_interval`. Cost: a poll that finds only silent entries takes up to three requests.
 

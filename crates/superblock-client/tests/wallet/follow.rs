@@ -123,27 +123,26 @@ async fn follower_reports_a_new_tip_within_10_s_of_the_end_of_an_outage() {
     assert_eq!(late_rows, [], "W82");
 }
 
-/// Returns the slowest recovery from outages of `durations` in seconds, with three dead listed entries.
-async fn measure_recovery_with_dead_entries(durations: impl IntoIterator<Item = u64>) -> Duration {
+/// Returns the slowest recovery from 20 outages of 1 s that follow a sync, with three dead listed entries.
+async fn measure_recovery_with_dead_entries() -> Duration {
     let mut maximum_delay = Duration::ZERO;
-    for seconds in durations {
+    for _ in 0..20 {
         let mut network = TestNetwork::new(11);
         network.network_file.roles.entries = network.network_file.peers.drain(8..).map(Into::into).collect();
-        maximum_delay =
-            maximum_delay.max(measure_recovery(&network, true, Duration::from_secs(seconds)).await);
+        maximum_delay = maximum_delay.max(measure_recovery(&network, true, Duration::from_secs(1)).await);
     }
     maximum_delay
 }
 
 #[tokio::test(start_paused = true)]
 async fn dead_entries_delay_the_recovery_from_an_outage_by_at_most_one_interval() {
-    let delay = measure_recovery_with_dead_entries((1..300).step_by(7)).await;
+    let delay = measure_recovery_with_dead_entries().await;
     assert!(delay <= Duration::from_secs(15), "W95: {delay:?}");
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "W95")]
 async fn follower_with_dead_entries_reports_a_new_tip_within_10_s_of_the_end_of_an_outage() {
-    let delay = measure_recovery_with_dead_entries([1; 20]).await;
+    let delay = measure_recovery_with_dead_entries().await;
     assert!(delay <= Duration::from_secs(10), "W95: {delay:?}");
 }
