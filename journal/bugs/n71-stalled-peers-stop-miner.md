@@ -10,4 +10,5 @@ Found by a model that tested the fix of [N50](n50-unready-miner-overtakes.md) an
 
 **Test.** `miner_continues_once_the_download_of_its_peers_has_stalled_but_awaits_a_finished_one`.
 
-**Limit.** A miner that restarts or loses all its connections meanwhile needs a supporter or `trusted_tip`, as it did before it asked its peers.
+**Still open.** A miner that restarts or loses all its connections meanwhile needs a supporter or `trusted_tip`, as it did before it asked its peers.
+Expected failure: `starting_miner_mines_once_the_download_of_its_peers_has_stalled`.

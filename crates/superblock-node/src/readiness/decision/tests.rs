@@ -284,18 +284,26 @@ fn miner_stops_while_all_its_peers_catch_up_with_another_chain() {
     }
 }
 
+/// Returns the second in which a miner continues, after its peer has stopped reporting a download and claims `claimed_work`.
+fn find_second_after_download(is_ready: bool, claimed_work: Work) -> Option<u64> {
+    let mut node = Simulation::with_downloading_peer(PeerKind::Seed, CLAIMED_WORK, SyncStatus::Behind);
+    node.state.is_ready = is_ready;
+    assert!((0..300).all(|_| node.step(None).is_some() && !node.permits_mining()));
+    node.state.peers[0] = create_seed(1, claimed_work, SyncStatus::Behind);
+    (0..3600).find(|_| node.step(None).is_none() || node.permits_mining())
+}
+
 #[test]
 fn miner_continues_once_the_download_of_its_peers_has_stalled_but_awaits_a_finished_one() {
-    for (is_ready, claimed_work, expected_second) in
-        [(true, TIP_WORK, Some(0)), (true, CLAIMED_WORK, Some(CLAIM_SECONDS)), (false, TIP_WORK, None)]
-    {
-        let mut node = Simulation::with_downloading_peer(PeerKind::Seed, CLAIMED_WORK, SyncStatus::Behind);
-        node.state.is_ready = is_ready;
-        assert!((0..300).all(|_| node.step(None).is_some() && !node.permits_mining()));
-        node.state.peers[0] = create_seed(1, claimed_work, SyncStatus::Behind);
-        let second = (0..3600).find(|_| node.step(None).is_none() || node.permits_mining());
-        assert_eq!(second, expected_second, "{is_ready}, {claimed_work}");
-    }
+    assert_eq!(find_second_after_download(true, TIP_WORK), Some(0));
+    assert_eq!(find_second_after_download(true, CLAIMED_WORK), Some(CLAIM_SECONDS));
+}
+
+/// A peer's report is unproved, so it must not replace the supporter that a starting miner needs.
+#[test]
+#[should_panic(expected = "N71: ")]
+fn starting_miner_mines_once_the_download_of_its_peers_has_stalled() {
+    assert!(find_second_after_download(false, TIP_WORK).is_some(), "N71: no peer ever supports the tip");
 }
 
 /// The first peer may lie, and must not stop the miner. Here it is honest, and cannot forward its proof.
