@@ -288,5 +288,6 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [l50-reorg-after-hello](l50-reorg-after-hello.md) | L50: a reorg after the entry's hello reply cost two round trips |
 | [l30-l34-gaps-under-single-events](l30-l34-gaps-under-single-events.md) | L30 to L34: gaps that single events and further seeds show (open) |
 | [l51-list-reaches-entries-late](l51-list-reaches-entries-late.md) | L51: entries and monitors got a new list seconds after the peers |
+| [l55-list-connections-collapse-entries](l55-list-connections-collapse-entries.md) | L55: the connections for a new list collapsed the entries |
 | [l40-deferral-avalanche](l40-deferral-avalanche.md) | L40: deferred tickets caused more deferrals, on all nodes |
 | [l41-calendar-booked-twice](l41-calendar-booked-twice.md) | L41: a node forgot its calendar during a surge, and booked it again |

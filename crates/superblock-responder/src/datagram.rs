@@ -14,7 +14,7 @@ use superblock_wire::{
     message::shorten_hash,
 };
 
-use crate::{AdmissionStage, TipSource, build_status, claims::sign_current_claims};
+use crate::{AdmissionStage, TipSource, build_status, claims::sign_current_claims, query::find_body};
 
 /// Answers batches of datagrams. It keeps nothing about a client.
 #[derive(Clone)]
@@ -178,7 +178,7 @@ impl DatagramResponder {
                     send_body(update.as_deref(), range.offset, range.length);
                 }
                 DatagramRequest::Query { tip, offset, length, ref request, .. } => {
-                    send_body(source.find_query_body(&tip, request).as_deref(), offset, length);
+                    send_body(find_body(source, &tip, request).as_deref(), offset, length);
                 }
             }
         }

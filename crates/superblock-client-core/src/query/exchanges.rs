@@ -48,7 +48,7 @@ pub struct QuerySetup {
     pub websocket_use: WebSocketUse,
     /// The limit on the whole machine.
     pub deadline: Duration,
-    /// How peers can be reached. Only hellos and polls travel by datagram.
+    /// How peers can be reached. Only hellos, polls and lists travel by datagram.
     pub transport: Transport,
     /// That of the call, cloned for the machine's start.
     pub budget: TrafficBudget,
@@ -56,7 +56,7 @@ pub struct QuerySetup {
     pub seed: [u8; 32],
 }
 
-/// One authenticated response.
+/// One response. It is authenticated, unless [`Exchanges::has_datagram_response`] holds.
 pub struct Answer {
     pub(super) peer: usize,
     /// The claim for which the peer answered, if it was asked for one.
@@ -90,6 +90,8 @@ struct Exchange {
     /// The machine that answered last.
     endpoint: Endpoint,
     start_time: Duration,
+    /// Until then, a query by datagram starts no full attempt, whose connect would bypass the machine's admission.
+    full_attempt_time: Duration,
     /// The machines that the current round has tried.
     tried_replicas: Vec<usize>,
     /// Whether the round has been answered with a ticket.
@@ -194,11 +196,34 @@ impl Exchanges {
         );
     }
 
-    /// Starts an exchange with `request` in the handshake, which has no forward secrecy.
-    pub(super) fn open_without_claim(&mut self, endpoint: Endpoint, request: Request) {
-        let round =
-            Round { requests: [request].into(), first_message: FirstMessage::Request, ..Round::default() };
+    /// Starts a round with `request` in the handshake, which has no forward secrecy, or first by datagram if it `prefers_datagrams`.
+    pub(super) fn open_without_claim(
+        &mut self,
+        endpoint: Endpoint,
+        request: Request,
+        prefers_datagrams: bool,
+    ) {
+        let round = Round {
+            requests: [request].into(),
+            first_message: FirstMessage::Request,
+            is_datagram_query: prefers_datagrams && self.setup.transport == Transport::Datagrams,
+            ..Round::default()
+        };
         self.start_round(endpoint, round);
+    }
+
+    /// Like [`Self::open_without_claim`], at the machine of the idle `peer` that has answered.
+    pub(super) fn continue_without_claim(&mut self, peer: usize, request: Request, prefers_datagrams: bool) {
+        self.open_without_claim(self.exchanges[&peer].endpoint, request, prefers_datagrams);
+    }
+
+    /// Returns whether the last response of `peer` is unauthenticated.
+    pub(super) fn has_datagram_response(&self, peer: usize) -> bool {
+        self.requests.protocol.rounds[&peer].has_datagram_response
+    }
+
+    pub(super) fn is_busy(&self, endpoint: Endpoint) -> bool {
+        self.requests.table.get_machine(endpoint).is_busy
     }
 
     /// Asks for a claim and the known tips. By datagram, each machine is asked once, and only the deadline ends the wait.
@@ -338,11 +363,10 @@ impl Exchanges {
         for peer in Vec::from_iter(self.list_pending_peers()) {
             let (ids, upload_duration) = (self.requests.list_attempts(peer), self.get_upload_duration(peer));
             let next_machine = self.find_untried_machine(peer);
-            let is_poll = self.requests.protocol.rounds[&peer].datagram_nonce.is_some();
             let need = Need {
                 requests: &ids,
                 candidates: next_machine.as_slice(),
-                priority: if is_poll { Priority::Once } else { Priority::Timed },
+                priority: self.select_priority(peer, &ids),
                 // An upload must not share the link with itself.
                 service_time: self.get_service_time() + upload_duration,
             };
@@ -378,6 +402,20 @@ impl Exchanges {
         self.exchanges.get_mut(&peer).expect("each attempt has an exchange")
     }
 
+    /// Sets the timer for the next change of the priority of the attempts `ids` at `peer`.
+    fn select_priority(&mut self, peer: usize, ids: &[RequestId]) -> Priority {
+        let RoundRequests { table, protocol } = &self.requests;
+        if protocol.rounds[&peer].datagram_nonce.is_some() {
+            Priority::Once
+        } else if ids.iter().any(|id| table.entries().get(id).is_some_and(|entry| entry.uses_datagrams))
+            && !self.scheduler.is_due(&protocol.timeouts, self.exchanges[&peer].full_attempt_time)
+        {
+            Priority::Normal
+        } else {
+            Priority::Timed
+        }
+    }
+
     /// A busy entry suggests that the other nodes have queues too.
     fn has_busy_node(&self) -> bool {
         self.requests.table.machines().values().any(|machine| machine.is_busy)
@@ -401,7 +439,10 @@ impl Exchanges {
         let (RoundRequests { table, protocol }, service_time) =
             (&self.requests, self.get_service_time() + self.get_upload_duration(peer));
         let ids = self.requests.list_attempts(peer).into_iter();
-        let times = ids.map(|id| self.scheduler.find_late_time(table, &protocol.timeouts, id, service_time));
+        let times = ids.map(|id| match table.is_released(&protocol.timeouts, id) {
+            true => Duration::MAX,
+            false => self.scheduler.find_late_time(table, &protocol.timeouts, id, service_time),
+        });
         times.max().unwrap_or(Duration::MAX)
     }
 
@@ -422,8 +463,9 @@ impl Exchanges {
         else {
             return;
         };
-        self.get_exchange(peer).has_waited = true;
         let end_time = self.get_time() + (due_time - self.get_clock().elapsed());
+        let exchange = self.get_exchange(peer);
+        (exchange.has_waited, exchange.full_attempt_time) = (true, end_time + BUSY_DELAY);
         let is_outlier = 2 * self.count_peers(Service::Timely) > self.exchanges.len()
             && end_time > self.exchanges[&peer].start_time + self.timeout;
         if is_outlier || due_time >= self.setup.deadline {
@@ -442,6 +484,7 @@ impl Exchanges {
             state: ExchangeState::Pending,
             endpoint,
             start_time: self.get_time(),
+            full_attempt_time: self.get_time() + BUSY_DELAY,
             tried_replicas: vec![endpoint.replica],
             has_waited: false,
             failure_count: 0,

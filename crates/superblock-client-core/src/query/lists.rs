@@ -3,6 +3,8 @@
 //! Before a list is stored, every peer that named a still higher version is asked, so that no peer can pass off a
 //! superseded one. Each version comes from one source at a time, the call's entry first: every phone needs a new list, and
 //! one download costs a node as many packets as the rest of the sync. No request here asks for a claim: the sources need not be drawn, and must not prevent a decision.
+//!
+//! No gate can refuse a connect, so the download that all phones make at once is an admitted query by datagram.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -74,6 +76,10 @@ pub struct ListUpdate<'a> {
     /// Whether a source waits for the others of its version. After a failed call most may be dead, and a hello triggers
     /// an update only on an idle network.
     is_sequential: bool,
+    /// After a failed call, datagrams may be what has failed.
+    follows_failure: bool,
+    /// Whether the wallet's list has entries or monitors, whose operators expect many wallets.
+    has_roles: bool,
     /// The versions that the peers have named.
     answers: Vec<ListSource>,
     /// The machine that has admitted the call.
@@ -101,8 +107,10 @@ impl<'a> ListUpdate<'a> {
         trigger: ListTrigger<'_>,
     ) -> Option<Self> {
         let requirement = rules.get_requirement(state)?;
+        let roles = rules.select_list(state).roles.clone();
         let mut update = Self {
-            entry_keys: rules.select_list(state).roles.entries.iter().map(|entry| entry.node.key).collect(),
+            entry_keys: roles.entries.iter().map(|entry| entry.node.key).collect(),
+            has_roles: !roles.entries.is_empty() || !roles.monitors.is_empty(),
             rules,
             state,
             keys,
@@ -111,6 +119,7 @@ impl<'a> ListUpdate<'a> {
             accepts_any_version: requirement.minimum_version == 1,
             remembers_failures: false,
             is_sequential: !matches!(trigger, ListTrigger::Failure(..) | ListTrigger::Hello(..)),
+            follows_failure: matches!(trigger, ListTrigger::Failure(..)),
             answers: Vec::new(),
             entry: None,
             next_machines: Vec::new(),
@@ -233,14 +242,25 @@ impl<'a> ListUpdate<'a> {
         self.add_sources(sources);
     }
 
-    /// A list with a lower version than its peer named is ignored.
+    fn select_list_request(&self) -> Request {
+        if self.requirement.needs_roles { Request::PeerListWithRoles } else { Request::NamedPeerList }
+    }
+
+    /// A list with a lower version than its peer named is ignored. A datagram is no failure of its source, so an unusable one
+    /// leads to a connection.
     fn handle_list(&mut self, exchanges: &mut Exchanges, peer: usize, bytes: Vec<u8>) {
-        let signed = SignedPeerList::parse(&bytes).ok();
+        let (signed, is_datagram) =
+            (SignedPeerList::parse(&bytes).ok(), exchanges.has_datagram_response(peer));
+        let awaited_version = self.awaited_versions.get(&peer).copied();
+        // A listed entry that has named no version may lack the list, and all of its wallets would then connect.
+        let is_lagging_entry = self.is_listed_entry(Endpoint { peer, replica: 0 })
+            && self.answers.iter().all(|(endpoint, _)| endpoint.peer != peer)
+            && signed.as_ref().map_or(bytes.is_empty(), |signed| Some(signed.version()) < awaited_version);
         // Only a node of release 0.5 knows this request, and a list with roles shows that the peers are such nodes.
         if signed.as_ref().is_some_and(SignedPeerList::lacks_roles) && self.peers_with_roles.insert(peer) {
-            return exchanges.start_requests(peer, vec![Request::PeerListWithRoles]);
+            return exchanges.continue_without_claim(peer, Request::PeerListWithRoles, is_datagram);
         }
-        if let Some(named_version) = self.awaited_versions.remove(&peer)
+        if let Some(named_version) = awaited_version
             && let Some(signed) = signed
             && let version = signed.version()
             && version >= self.requirement.minimum_version.max(named_version)
@@ -249,7 +269,11 @@ impl<'a> ListUpdate<'a> {
             (self.requirement, self.newest_list) = (requirement, Some(SignedList { version, bytes }));
             self.awaited_versions.retain(|_, awaited_version| *awaited_version > version);
             self.next_machines.retain(|machine| self.awaited_versions.contains_key(&machine.peer));
+        } else if is_datagram && awaited_version.is_some() && !is_lagging_entry {
+            self.peers_with_roles.remove(&peer);
+            return exchanges.continue_without_claim(peer, self.select_list_request(), false);
         }
+        self.awaited_versions.remove(&peer);
         if self.awaited_versions.is_empty() {
             exchanges.close_all();
         }
@@ -369,10 +393,13 @@ impl QueryHandler for ListUpdate<'_> {
             exchanges.set_timeout(timeout.min(self.timeout));
             let request = match self.step {
                 Step::Versions | Step::Reachability => Request::Details,
-                _ if self.requirement.needs_roles => Request::PeerListWithRoles,
-                _ => Request::NamedPeerList,
+                _ => self.select_list_request(),
             };
-            exchanges.open_without_claim(endpoint, request);
+            let prefers_datagrams = !self.follows_failure
+                && matches!(self.step, Step::List | Step::HigherList)
+                && self.timeout < QUERY_TIMEOUT
+                && (self.has_roles || exchanges.is_busy(endpoint));
+            exchanges.open_without_claim(endpoint, request, prefers_datagrams);
         }
     }
 }

@@ -15,7 +15,7 @@ use superblock_wire::{
 };
 
 use crate::{
-    requests::{DatagramForm, Input, Protocol, RequestTable},
+    requests::{DatagramForm, Input, Part, Protocol, RequestTable},
     scheduler::Requester,
     sync::DRAIN_TIMEOUT_COUNT,
 };
@@ -38,6 +38,9 @@ pub(super) struct Round {
     pub(super) first_message: FirstMessage,
     /// Set if it asks for the claim by datagram.
     pub(super) datagram_nonce: Option<Nonce>,
+    /// Whether its only request, which is for a signed list, starts by datagram, and whether a datagram has answered it.
+    pub(super) is_datagram_query: bool,
+    pub(super) has_datagram_response: bool,
 }
 
 /// What a new connection asks for in its handshake.
@@ -123,11 +126,14 @@ impl RoundRequests {
         attempt @ Attempt { endpoint, .. }: Attempt,
         timeout: Duration,
     ) -> RequestId {
-        let nonce = self.protocol.rounds[&endpoint.peer].datagram_nonce;
+        let round = &self.protocol.rounds[&endpoint.peer];
+        let (nonce, query) =
+            (round.datagram_nonce, round.requests.front().filter(|_| round.is_datagram_query));
+        let data = query.map(|request| (ShortHash::default(), vec![Part::Query(request.clone())]));
         let limit = TimeLimit { window: timeout, attempt_duration: timeout };
         let id = self.protocol.timeouts.open_request(endpoint, limit, nonce.is_some());
         self.protocol.attempts.insert(id, attempt);
-        let form = nonce.map(|_| DatagramForm { nonce, data: None });
+        let form = (nonce.is_some() || data.is_some()).then_some(DatagramForm { nonce, data });
         self.table.insert(&self.protocol.timeouts, id, endpoint, form).needs_admission = nonce.is_none();
         id
     }
@@ -280,7 +286,23 @@ impl Protocol for RoundProtocol {
         self.reply = Some((id, reply));
     }
 
-    /// Only a poll asks by datagram. It checks the signature itself, because an unsigned claim is still a hint.
+    /// The handler verifies the list.
+    fn accept_body(&mut self, id: RequestId, _: &Part, body: &[u8]) -> bool {
+        if let Some(attempt) = self.attempts.get(&id).filter(|_| self.reply.is_none())
+            && let Some(round) = self.rounds.get_mut(&attempt.endpoint.peer)
+            // The first byte is the number of responses.
+            && let [1, response @ ..] = body
+            && let Ok(response @ Response::PeerList(_)) = decode(response)
+            && let Some(request) = round.requests.pop_front()
+        {
+            round.has_datagram_response = true;
+            self.reply = Some((id, Reply::Response(None, Box::new((request, response)))));
+            return true;
+        }
+        false
+    }
+
+    /// Only a poll asks for a claim by datagram. It checks the signature itself, because an unsigned claim is still a hint.
     fn accept_claim(&mut self, id: RequestId, signed: &SignedClaim) -> bool {
         self.signed_claim = Some(signed.clone());
         self.reply =

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use superblock_verifier::{Endpoint, RequestId, SendStamp, StatedTip, Timeouts};
 use superblock_wire::{
+    Request,
     datagram::{
         ByteRange, Chunk, Cookie, DatagramReply, DatagramRequest, LARGE_CHUNK_LENGTH, RequestFlags, Tag,
         extend_bundle, has_overload_mark, mark_joint_bundle, read_load_reports, split_replies,
@@ -46,6 +47,11 @@ pub(super) struct SentDatagram {
 }
 
 impl Entry {
+    fn is_list_request(&self) -> bool {
+        let mut parts = self.bodies.values().map(|(part, _)| part);
+        parts.any(|part| matches!(part, Part::Query(Request::NamedPeerList | Request::PeerListWithRoles)))
+    }
+
     fn stop_datagrams(&mut self, timeouts: &mut Timeouts, id: RequestId) {
         (self.uses_datagrams, self.has_datagram_failure) = (false, true);
         timeouts.record_datagram_failure(id);
@@ -293,7 +299,10 @@ impl RequestTable {
             }
             (DatagramReply::Unavailable { .. }, Subject::Part(_)) => {
                 self.round_trip_count = self.round_trip_count.max(sent.round_trip_count);
-                if self.machines.entry(endpoint).or_default().remove_inherited_cookie() {
+                // An older release serves no list by datagram. The connection needs the cookie for its admission.
+                if !self.entries.get(&sent.id).is_some_and(Entry::is_list_request)
+                    && self.machines.entry(endpoint).or_default().remove_inherited_cookie()
+                {
                     self.defer_request(protocol.timeouts_mut(), sent.id);
                 } else {
                     self.entries.get_mut(&sent.id)?.stop_datagrams(protocol.timeouts_mut(), sent.id);

@@ -20,6 +20,14 @@ impl Entry {
 }
 
 impl RequestTable {
+    /// Returns whether the cookie for `id` has arrived and is due, so that its next flight leaves in this step.
+    pub(crate) fn is_released(&self, timeouts: &Timeouts, id: RequestId) -> bool {
+        let entry = &self.entries[&id];
+        entry.uses_datagrams
+            && entry.progress_at == Some(Duration::ZERO)
+            && self.get_due_time(timeouts, id).is_none()
+    }
+
     /// Returns the time at which the last flight of `id` counts as lost.
     pub(crate) fn compute_loss_time(&self, timeouts: &Timeouts, id: RequestId) -> Duration {
         let (entry, timeout) = (&self.entries[&id], self.get_retransmission_timeout());

@@ -1,9 +1,18 @@
 //! Signed lists with roles.
 
-use std::{ops::Range, sync::atomic::Ordering};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use superblock_client::{ClientError, PeerListError};
-use superblock_wire::{KeyPair, NetworkFile, PeerList, Roles, SignedPeerList, datagram::DatagramRequest};
+use superblock_wire::{
+    KeyPair, NetworkFile, PeerList, Request, Response, Roles, SignedPeerList,
+    datagram::{DatagramReply, DatagramRequest},
+    encode,
+};
+use tokio::time::Instant;
 
 use crate::support::*;
 
@@ -20,6 +29,17 @@ fn create_network() -> TestNetwork {
 fn sign_list(network: &TestNetwork, version: u64, peers: Range<usize>, roles: Roles) -> SignedPeerList {
     let list = PeerList { version, peers: network.network_file.peers[peers].to_vec(), roles };
     list.sign(network.network_file.genesis_hash(), &create_publisher()).unwrap()
+}
+
+pub fn starts_list_download(request: &DatagramRequest) -> bool {
+    is_list_query(request) && matches!(request, DatagramRequest::Query { offset: 0, .. })
+}
+
+fn is_list_query(request: &DatagramRequest) -> bool {
+    matches!(
+        request,
+        DatagramRequest::Query { request: Request::NamedPeerList | Request::PeerListWithRoles, .. }
+    )
 }
 
 fn publish_list(network: &TestNetwork, list: &SignedPeerList) {
@@ -58,8 +78,75 @@ async fn new_list_is_downloaded_once_with_monitors_or_under_load() {
         publish_list(&network, &sign_list(&network, 5, 0..15, network.network_file.roles.clone()));
         let client = network.open_client();
         expect_verified(&client).await;
-        assert_eq!(network.count_connections(), 1, "has_monitors {has_monitors}, is_busy {is_busy}");
+        let query_count = network.list_datagrams().into_iter().filter(starts_list_download).count();
+        assert_eq!(
+            (query_count, network.count_connections()),
+            (1, 0),
+            "has_monitors {has_monitors}, is_busy {is_busy}"
+        );
         assert_eq!(client.sync(TIMEOUT).await.unwrap().list_version, 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn list_comes_by_tcp_if_its_datagrams_are_unavailable_lost_corrupt_or_replayed() {
+    for (fault, is_busy) in
+        ["unavailable", "lost", "corrupt", "replayed"].map(|fault| [(fault, false), (fault, true)]).concat()
+    {
+        let network = create_network();
+        let [old_list, list] =
+            [4, 5].map(|version| sign_list(&network, version, 0..15, network.network_file.roles.clone()));
+        publish_list(&network, &list);
+        let old_body = encode(&vec![Response::PeerList(Some(old_list.to_toml()))]);
+        for node in &network.peers {
+            let old_body = old_body.clone();
+            node.is_busy.store(is_busy, Ordering::Relaxed);
+            node.set_datagram_filter(move |request, reply| match DatagramReply::decode(&reply) {
+                Some(DatagramReply::Data { tag, mut chunk }) if is_list_query(request) => {
+                    let length = chunk.bytes.len();
+                    match fault {
+                        "unavailable" => return Some(DatagramReply::Unavailable { tag }.encode()),
+                        "lost" => return None,
+                        "corrupt" => chunk.bytes[length / 2..].fill(b'0'),
+                        _ => chunk.bytes.copy_from_slice(&old_body[chunk.offset as usize..][..length]),
+                    }
+                    Some(DatagramReply::Data { tag, chunk }.encode())
+                }
+                _ => Some(reply),
+            });
+        }
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert!(report.result.is_ok() && report.list_version == 5, "{fault}, is_busy {is_busy}: {report:?}");
+        assert!(network.list_datagrams().iter().any(is_list_query) && network.count_connections() > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn listed_entry_gets_no_connection_while_it_lacks_the_list_or_defers_the_download() {
+    for (entry_version, wait) in [(0, Duration::ZERO), (4, Duration::ZERO), (5, Duration::from_millis(1900))]
+    {
+        let mut network = create_network();
+        let entry_address = network.network_file.peers.remove(15);
+        network.network_file.roles.entries = vec![entry_address.into()];
+        let sign_version = |version| sign_list(&network, version, 0..15, network.network_file.roles.clone());
+        publish_list(&network, &sign_version(5));
+        let entry = &network.peers[15];
+        *entry.peer_list.lock().unwrap() =
+            (entry_version, (entry_version > 0).then(|| sign_version(entry_version).to_toml()));
+        let (weak_entry, due_time) = (Arc::downgrade(entry), Instant::now() + wait);
+        entry.set_behavior(move |request| {
+            if *request == Request::PeerListWithRoles {
+                *weak_entry.upgrade().unwrap().admission_time.lock().unwrap() = Some(due_time);
+            }
+            Reaction::Answer
+        });
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert!(
+            report.list_version == 5 && report.elapsed >= wait,
+            "entry_version {entry_version}: {report:?}"
+        );
+        assert!(entry.datagrams.lock().unwrap().iter().any(is_list_query), "entry_version {entry_version}");
+        assert_eq!(network.count_connections(), 0, "entry_version {entry_version}");
     }
 }
 

@@ -13,7 +13,7 @@ use superblock_wire::{
     EntryStatus, KeyPair, KeyRotation, MAXIMUM_PEER_LIST_BYTES, PeerList, Request, datagram::DatagramReply,
 };
 
-use crate::support::*;
+use crate::{monitor_lists::starts_list_download, support::*};
 
 pub const PUBLISHER_KEY_BYTE: u8 = 200;
 
@@ -585,13 +585,15 @@ async fn listed_entry_that_lacks_a_new_list_sends_no_wallet_to_the_peers_for_a_m
         listed.network.network_file.roles.entries = vec![listed.addresses[31].clone().into()];
         let (client, bytes) = (listed.network.open_client(), listed.sign_list(PUBLISHER_KEY_BYTE, 5, 0..8));
         listed.serve_list(0..8, 5, &bytes);
-        let count_peer_connections = || {
-            listed.network.count_connections()
+        let count_peer_downloads = || {
+            let peers = listed.network.peers[..31].iter();
+            let datagrams = peers.flat_map(|peer| peer.datagrams.lock().unwrap().clone());
+            datagrams.filter(starts_list_download).count() as u64 + listed.network.count_connections()
                 - listed.network.peers[31].connection_count.load(Ordering::Relaxed)
         };
         for _ in 0..4 {
             expect_verified(&client).await;
-            assert_eq!(count_peer_connections(), 0);
+            assert_eq!(count_peer_downloads(), 0);
             tokio::time::sleep(Duration::from_secs(16)).await;
         }
         if !is_withheld {
@@ -599,6 +601,6 @@ async fn listed_entry_that_lacks_a_new_list_sends_no_wallet_to_the_peers_for_a_m
         }
         expect_verified(&client).await;
         assert_eq!(client.sync(TIMEOUT).await.unwrap().list_version, 5);
-        assert_eq!(count_peer_connections(), u64::from(is_withheld));
+        assert_eq!(count_peer_downloads(), u64::from(is_withheld));
     }
 }

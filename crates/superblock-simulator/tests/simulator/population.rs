@@ -257,14 +257,8 @@ fn a_new_list_is_contained_with_monitors() {
 }
 
 #[test]
-#[should_panic(expected = "L33: ")]
 fn a_new_list_is_contained_with_monitors_and_entries() {
-    assert_event_is_contained(
-        NewList,
-        1,
-        Roles::Both,
-        "L33: the downloads of a list take the spare capacity",
-    );
+    assert_event_is_contained(NewList, 1, Roles::Both, P99_MESSAGE);
 }
 
 /// Without monitors a phone draws from its old list, and the entries no longer relay the claim of the delisted peer.
