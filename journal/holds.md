@@ -90,8 +90,8 @@ Each figure is one run, beside compilers. Packets are those of the worst second,
 | and the wait for known tips excludes the holds; two runs | 589 and 12; 696%; 38%; never | 0; 160%; 14%; 0 s |
 | and the entry is asked about a starting peer, with a whole second hold; two runs | 0 and 2; 838%; 15%; never | 0; 507%; 17%; never |
 
-- **Control requests.** With a floor, any listed node's answer is a control. The request asks the entry for the missing claim, so its answer can also end the attempt or hold it again.
-  Without a floor, a firewall that passes only the entry would let it hide the honest peer. The controls then go to the peers, by datagram, and the entry is asked every 1.2 s besides.
+- **Control requests.** In these runs, the entry's answer was a control of an attested sync. That [gave a lighter tip](bugs/t84-entry-answers-closed-windows.md), and was taken back.
+  The controls go to the peers, by datagram, and the entry is asked for the missing claim every 1.2 s besides. Its answer can end the attempt or hold it again.
 - **A drain collected syncs.** A busy relay marked every newly unready claim, so 4 s of syncs were still waiting when the peer restarted, and then asked it together. Asked at once, it serves them as they arrive.
   If that fills its link, its claims are omitted, and pending for that reason.
 - **The 10 s of a sync's holds ran on during its window**, so none was left when the peer returned. They now start again, once.
@@ -106,7 +106,7 @@ Each figure is one run, beside compilers. Packets are those of the worst second,
 | A relay waits for a peer that has missed a batch but replied within 1 s | One run: it served 10 s after the drain, and never after the power loss. Not kept. |
 | Skip a *down* peer whose claim stays pending | Not built. One hostile entry could then hide the heavier side of a partition. |
 | Pauses of 2.5 s in each 10 s, with or without restarted attempts; a third of the repeated datagrams | The model's node stayed down for 3 seeds of 3. A closed connect gives a window of 11 s, which outlasts the period. |
-| Delete `backoff.rs` | The model does not notice: 5,570 to 8,660 verified a second under power losses, against 5,560 to 8,600. Its pause was measured on starved real nodes, and that was not repeated, so it stays. Syncs with a listed entry and a floor no longer use it. |
+| Delete `backoff.rs` | The model does not notice: 5,570 to 8,660 verified a second under power losses, against 5,560 to 8,600. Its pause was measured on starved real nodes, and that was not repeated, so it stays. |
 
 ## What remains, in order
 

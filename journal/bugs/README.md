@@ -72,6 +72,10 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t75-marked-stallers-delay-syncs](t75-marked-stallers-delay-syncs.md) | T75, T80: a marked staller delayed every sync (partly fixed) |
 | [t81-stored-heavier-tip](t81-stored-heavier-tip.md) | T81: a wallet that had adopted an undrawn machine's heavier tip refused afterwards |
 | [t82-hello-of-a-drawn-peer](t82-hello-of-a-drawn-peer.md) | T82: a sync ignored the heavier tip in a drawn peer's hello |
+| [t83-honest-peer-attested-faulty](t83-honest-peer-attested-faulty.md) | T83: no sync asked an honest heavier peer that was attested faulty (partly fixed) |
+| [t84-entry-answers-closed-windows](t84-entry-answers-closed-windows.md) | T84: an entry's answers closed the windows of peers that the wallet could not reach |
+| [t85-relayed-claim-shortened-first-round](t85-relayed-claim-shortened-first-round.md) | T85: a relayed claim made a distant *down* peer late |
+| [t86-down-peer-late-after-one-loss](t86-down-peer-late-after-one-loss.md) | T86: one lost datagram made a heavier *down* peer late, under load or after a restart |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |

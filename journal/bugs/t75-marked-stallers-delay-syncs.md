@@ -13,7 +13,7 @@ Found by the simulator and by models that tested the fix of [T69](t69-partition-
 
 The busy network's test had listed its stallers as *down*. It now has the marks that monitors give them, and the earlier form remains as an expected failure.
 
-**Cost.** An honest peer that answers every probe, but for 8 s serves neither its blocks nor an audit to most monitors, is not asked until an audit passes, its tip arrives or it misses a probe. Before, that took 28 s.
+**Cost.** An honest peer that answers every probe, but for 8 s serves neither its blocks nor an audit to most monitors, is [not asked under load](t83-honest-peer-attested-faulty.md) until an audit passes, its tip arrives or it misses a probe. Before, that took 28 s.
 
 **Open.** A staller that drops the monitors' probes, or is a listed entry, [equals a swamped side of a partition](../advisory-tips.md#what-cannot-be-told-apart).
 Seven marked peers with random delays give a p99 of 2.6 to 2.8 s. In the three slowest syncs, a hostile entry answered only over TCP after 0.55 to 0.8 s, and the sync then took the link for one without UDP.

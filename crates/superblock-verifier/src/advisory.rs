@@ -75,8 +75,8 @@ pub(crate) struct AdvisoryMachine {
     pub(crate) used_duration: Duration,
     /// The longest extension of any of its requests, which also applies to their total.
     extension: Duration,
-    /// From the answer for its claim.
-    round_trip: Duration,
+    /// From the answer for its claim, or else its first direct answer. `None` while only relays have heard it.
+    round_trip: Option<Duration>,
 
     claim_request_count: u32,
     /// The deadline that it has missed. An answer that still arrives before the adoption clears that.
@@ -92,6 +92,8 @@ pub(crate) struct AdvisoryRequest {
     /// For a claim, the round trips that its answer takes. `None` for a round.
     pub(crate) round_trip_count: Option<u32>,
     pub(crate) extension: Duration,
+    /// For a round, the time until the machine's first direct answer, such as the one with its cookie.
+    pub(crate) setup_duration: Duration,
 }
 
 impl AdvisoryMachine {
@@ -111,8 +113,12 @@ impl AdvisoryMachine {
         round_trip: Duration,
     ) -> Option<(RequestId, Duration)> {
         let request = self.request.filter(|_| !self.is_dismissed())?;
-        let round_timeout = round_trip.max(self.round_trip) + ROUND_SERVICE_DURATION;
-        let timeout = if request.round_trip_count.is_some() { claim_timeout } else { round_timeout };
+        let round_timeout = round_trip.max(self.round_trip.unwrap_or_default()) + ROUND_SERVICE_DURATION;
+        let timeout = match (request.round_trip_count, self.round_trip) {
+            (Some(_), _) => claim_timeout,
+            (None, None) => claim_timeout.max(round_timeout),
+            (None, Some(_)) => request.setup_duration + round_timeout,
+        };
         let total = claim_timeout.max(round_timeout).max(self.extension).saturating_mul(TOTAL_TIMEOUT_COUNT);
         let (timeout, total) =
             (timeout.saturating_add(request.extension), total.saturating_add(self.extension));
@@ -128,6 +134,17 @@ impl AdvisoryMachine {
         self.request = Some(request);
     }
 
+    /// After a relayed claim, the first direct answer gives the round trip, of at most `claim_timeout`, and starts the round's timeout.
+    pub(crate) fn record_direct_answer(&mut self, now: Duration, claim_timeout: Duration) {
+        if let Some(request) = &mut self.request
+            && request.round_trip_count.is_none()
+            && self.round_trip.is_none()
+        {
+            request.setup_duration = now.saturating_sub(request.start_time).min(claim_timeout);
+            self.round_trip = Some(request.setup_duration);
+        }
+    }
+
     /// Stops the timer, if it is that of `id`.
     pub(crate) fn end_request(&mut self, id: RequestId, now: Duration, is_answered: bool) {
         let Some(request) = self.request.take_if(|own| own.id == id) else { return };
@@ -136,7 +153,7 @@ impl AdvisoryMachine {
         self.used_duration += duration;
         self.missed_deadline.take_if(|_| is_answered);
         if let Some(count) = request.round_trip_count.filter(|_| is_answered) {
-            self.round_trip = duration / count;
+            self.round_trip = Some(duration / count);
         }
     }
 
@@ -288,6 +305,11 @@ impl Evidence {
     pub fn lacks_advisory_claim(&self, endpoint: Endpoint) -> bool {
         self.find_drawn_peer(endpoint).is_none()
             && self.advisory_machines.get(&endpoint).is_none_or(|machine| !machine.has_current_claim)
+    }
+
+    /// Returns whether the undrawn `endpoint` has stated a tip, in this sync or an earlier one of the call.
+    pub fn has_stated_tip(&self, endpoint: Endpoint) -> bool {
+        self.advisory_machines.get(&endpoint).is_some_and(|machine| machine.stated_tip.is_some())
     }
 
     /// Returns the undrawn machines that have stated a tip and are not dismissed, each with its heaviest.

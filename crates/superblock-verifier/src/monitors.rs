@@ -160,6 +160,13 @@ impl Evidence {
         down_peers.map(|(index, _)| PeerIndex(index))
     }
 
+    /// Returns the first undrawn peer that a majority of the monitors calls faulty.
+    pub fn find_faulty_peer(&self) -> Option<PeerIndex> {
+        let has_marks = self.list_attestations().any(|attestation| !attestation.marks.faulty.is_empty());
+        let mut peers = (0..if has_marks { self.peers().len() } else { 0 }).map(PeerIndex);
+        peers.find(|peer| !self.peers[peer.0].is_drawn && self.is_faulty(*peer))
+    }
+
     /// Returns the monitors that have not answered an unattested sync. Their nodes follow the peers.
     pub fn list_unheard_monitors(&self) -> impl Iterator<Item = PeerIndex> {
         let monitors = (self.peers().len()..self.peers.len()).zip(&self.monitors);

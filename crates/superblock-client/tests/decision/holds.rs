@@ -182,17 +182,36 @@ fn a_live_peer_that_must_answer_directly_gets_no_full_attempt_at_first() {
     }
 }
 
-/// Without monitors, only the answers of peers show that the link to the peers works.
+/// Only the answers of peers show that the link to the peers works.
 #[test]
-fn control_requests_go_to_the_entry_of_an_attested_sync_and_need_no_connect() {
+fn control_requests_go_to_the_peers_and_need_no_connect() {
     let peer = SimulatedPeer::from_prover(&HONEST).add_partition(FAULT_TIME..to_duration(100_000));
     for entry in [create_busy_node(), SimulatedPeer::from_prover(&HONEST)] {
         for setup in set_up_syncs(std::slice::from_ref(&peer), &vec![entry; 3]) {
             let record = setup.run_sync();
             assert_adopts_honest_tip(&record);
             let others = &record.peers[1..];
-            assert_eq!(count_requests(others) == 0, !setup.monitors.is_empty(), "seed {}", setup.seed);
+            assert!(count_requests(others) > 0, "seed {}", setup.seed);
             assert!(others.iter().all(|peer| peer.connection_count == 0), "seed {}", setup.seed);
+        }
+    }
+}
+
+/// The entry and the monitors are on the lighter side of a partition, and the only heavier peer is drawn.
+#[test]
+fn an_outage_of_every_path_but_that_to_the_entry_closes_no_window() {
+    for (is_busy, outage_end) in [(false, 6000), (false, 12_000), (true, 6000), (true, 12_000)] {
+        let outage = Duration::ZERO..to_duration(outage_end);
+        let node = SimulatedPeer::from_prover(&LIGHTER);
+        let lighter = node.clone().alter_datagrams(move |context, request, actions| {
+            let is_relayed = matches!(request, DatagramRequest::Claim { tag, .. } if *tag == Tag::default());
+            if is_relayed || context.now >= to_duration(outage_end) { actions } else { Vec::new() }
+        });
+        let lighter = SimulatedPeer { connect_delay: outage.end, ..lighter };
+        let heavier = SimulatedPeer { side: 1, ..SimulatedPeer::from_prover(&HONEST).add_partition(outage) };
+        let peers = [vec![heavier], vec![lighter; LIST_LENGTH - 1]].concat();
+        for setup in set_up_syncs(&peers, &[if is_busy { mark_busy(node) } else { node }]) {
+            assert_adopts_honest_tip(&SyncSetup { stored: None, ..setup.with_monitors(&LIGHTER) }.run_sync());
         }
     }
 }

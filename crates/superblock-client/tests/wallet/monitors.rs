@@ -2,7 +2,10 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -185,6 +188,30 @@ async fn fork_does_not_win_against_an_unheard_honest_peer() {
         stop_nodes(&network.get_monitors()[1..]);
         assert_refusal(&run_sync(&network, build_options(&network)).await, "unattested");
     }
+}
+
+/// The sync restarts during the audit, and the link loses that peer's next two claims.
+#[tokio::test(start_paused = true)]
+async fn heavier_down_peer_is_not_taken_for_dead_after_a_restart() {
+    let network = create_network(24);
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 120, TIP_HEIGHT - 70)));
+    network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
+    for monitor in network.get_monitors() {
+        monitor.marks.lock().unwrap().down = vec![shorten_key(&network.network_file.peers[0].key)];
+    }
+    let (client, event_count) = (Arc::new(network.open_client()), Arc::new(AtomicUsize::new(0)));
+    let (shared_client, shared_count) = (Arc::downgrade(&client), event_count.clone());
+    network.peers[0].set_datagram_filter(move |request, reply| {
+        match (request, shared_count.load(Ordering::Relaxed)) {
+            (DatagramRequest::Data { .. }, 0) => shared_client.upgrade()?.notify_network_change(),
+            (DatagramRequest::Claim { .. }, 1 | 2) => {}
+            _ => return Some(reply),
+        }
+        shared_count.fetch_add(1, Ordering::Relaxed);
+        None
+    });
+    assert_main_tip(&client.sync(TIMEOUT).await.unwrap(), TIP_HEIGHT);
+    assert!(event_count.load(Ordering::Relaxed) >= 2, "the sync has not restarted");
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State, http::StatusCode};
 use serde::Serialize;
-use superblock_wire::PeerAddress;
+use superblock_wire::{PeerAddress, relay::shorten_key};
 
 use super::{ApiError, HttpState};
-use crate::monitor::PeerReport;
+use crate::monitor::{PeerReport, Status};
 
 #[derive(Serialize)]
 struct Peer {
     peer: PeerAddress,
     status: &'static str,
+    /// What wallets are told, which one failed audit or a long list of marks can make differ from `status`.
+    attested_status: &'static str,
     cause: Option<&'static str>,
     since: u64,
     until: Option<u64>,
@@ -32,9 +34,15 @@ pub(super) async fn get_peers(State(state): State<Arc<HttpState>>) -> Result<Jso
             "only a monitor has this route, and the node's list does not name it as one",
         )
     })?;
-    let describe_peer = |(peer, PeerReport { status, mark, since, is_heard, .. })| Peer {
+    let get_attested_status = |key| match shorten_key(&key) {
+        prefix if report.marks.faulty.contains(&prefix) => Status::Faulty,
+        prefix if report.marks.down.contains(&prefix) => Status::Down,
+        _ => Status::Healthy,
+    };
+    let describe_peer = |(peer, PeerReport { key, status, mark, since, is_heard, .. })| Peer {
         peer,
         status: status.get_code(),
+        attested_status: get_attested_status(key).get_code(),
         cause: mark.map(|mark| mark.cause.get_code()),
         since: since.as_secs(),
         until: mark.map(|mark| mark.until.as_secs()),

@@ -225,7 +225,7 @@ impl PeerState {
         self.answer_times.iter().any(|time| now < *time + HEARING_DURATION)
     }
 
-    /// Returns whether an attestation names the key as faulty, so that no wallet asks it. One failed audit suffices while the peer
+    /// Returns whether an attestation names the key as faulty, so that no wallet waits for it. One failed audit suffices while the peer
     /// answers every probe: it is then no other side of a partition, and each wallet's audit would fail too.
     fn is_attested_faulty(&self, now: Duration) -> bool {
         let is_reached = self.is_heard(now) && now >= self.silence_time + CAUSE_DURATION;

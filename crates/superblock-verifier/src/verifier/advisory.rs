@@ -86,6 +86,7 @@ impl Verifier {
                 start_time: now,
                 round_trip_count,
                 extension: Duration::ZERO,
+                setup_duration: Duration::ZERO,
             });
         }
     }
@@ -100,6 +101,15 @@ impl Verifier {
     pub fn extend_advisory_deadline(&mut self, endpoint: Endpoint, extension: Duration) {
         if let Some(machine) = self.get_advisory_machine(endpoint) {
             machine.extend_deadline(extension);
+        }
+    }
+
+    /// Records that the undrawn `endpoint` has answered the client directly. A relayed claim shortens no deadline: until then, a round
+    /// has the time of a claim.
+    pub fn record_direct_advisory_answer(&mut self, endpoint: Endpoint) {
+        let (now, timeout) = (self.get_advisory_time(), self.get_advisory_timeout());
+        if let Some(machine) = self.evidence.advisory_machines.get_mut(&endpoint) {
+            machine.record_direct_answer(now, timeout);
         }
     }
 
@@ -131,6 +141,9 @@ impl Verifier {
     /// Stops the timer of `id`, if it concerns an advisory tip.
     pub(super) fn end_advisory_request(&mut self, id: RequestId, is_answered: bool) {
         let (endpoint, now) = (self.requests[&id].endpoint, self.get_advisory_time());
+        if is_answered {
+            self.record_direct_advisory_answer(endpoint);
+        }
         if let Some(machine) = self.evidence.advisory_machines.get_mut(&endpoint) {
             machine.end_request(id, now, is_answered);
         }

@@ -1,8 +1,8 @@
 //! The proof that the client's link has worked throughout a timeout.
 //!
 //! A link that drops or queues all packets reports no error. It differs from a dead peer only in that the other peers are
-//! silent too. So a full attempt counts only between the answers to *control requests*: any transmissions that followed it,
-//! to a listed peer or, in an attested sync, to any listed node.
+//! silent too. So a full attempt counts only between the answers to *control requests*: any transmissions to a listed peer
+//! that followed it.
 
 use std::time::Duration;
 

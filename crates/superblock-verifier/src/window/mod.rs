@@ -309,12 +309,6 @@ impl Timeouts {
         self.has_answers.contains(&true)
     }
 
-    /// Returns whether the answers of `endpoint` are controls. Without a floor only those of peers are: behind a firewall that
-    /// passes only a listed entry, that entry could hide the honest peer.
-    pub fn accepts_controls(&self, endpoint: Endpoint) -> bool {
-        endpoint.peer < self.peer_count || self.has_floor
-    }
-
     /// Returns whether the full attempt at `id` has lasted its time, whether or not control requests were answered.
     pub(crate) fn has_completed_attempt(&self, id: RequestId) -> bool {
         self.estimate_expiry(id)
@@ -332,7 +326,7 @@ impl Timeouts {
         stamp: SendStamp,
     ) -> Vec<RequestId> {
         self.has_answers[carrier as usize] = true;
-        if !self.accepts_controls(endpoint) {
+        if endpoint.peer >= self.peer_count {
             return Vec::new();
         }
         self.machines.entry(endpoint).or_default().has_replied = true;

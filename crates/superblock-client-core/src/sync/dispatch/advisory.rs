@@ -45,8 +45,8 @@ pub(super) struct AdvisoryRequests {
 }
 
 impl SyncState {
-    /// Selects the machines that may be the other side of a partition: *down* peers in the random order of the draw, the monitors
-    /// if no relay has reached most of them, and the listed entries that have missed their hellos.
+    /// Selects the machines that may be the other side of a partition: *down* peers in the random order of the draw, one *faulty*
+    /// peer, the monitors if no relay has reached most of them, and the listed entries that have missed their hellos.
     pub(super) fn select_advisory_machines(&mut self) {
         let (evidence, is_loaded) = (self.evidence(), self.may_be_loaded());
         if self.reaches_only_websockets() {
@@ -57,6 +57,8 @@ impl SyncState {
         let peers = evidence
             .list_down_peers()
             .take(peer_count)
+            // Its audits may have failed on its link to the monitors. It gets no time for a load, and only an entry spares it every sync's request.
+            .chain(evidence.find_faulty_peer().filter(|_| !is_loaded && self.has_current_listed_entry()))
             .chain(evidence.list_unheard_monitors().take(other_count));
         let machines = peers.flat_map(|peer| self.list_machines(peer).take(ADVISORY_MACHINE_LIMIT));
         let entries = self.entries.order.list_chosen_entries().filter(|entry| {
@@ -89,6 +91,11 @@ impl SyncState {
             self.entries.order.is_listed_entry(entry)
                 && self.table.get_machine(entry).stated_tip.is_some_and(|tip| tip.work >= least_work)
         })
+    }
+
+    /// Returns whether the *down* machine `endpoint` has given its tip to an earlier sync of the call, so it is not dead.
+    fn has_inherited_tip(&self, endpoint: Endpoint) -> bool {
+        self.down_machines.contains(&endpoint) && self.evidence().has_stated_tip(endpoint)
     }
 
     /// Returns whether the entry `endpoint` has stated no tip, or one that its queue may have outdated. A relay request then fetches its claim.
@@ -190,9 +197,14 @@ impl AdvisoryRequests {
             .filter(|(_, endpoint, tip)| tip.is_some() && state.is_marked(*endpoint));
         let marked_count = marked_rounds.count() as u32;
         for (id, endpoint, tip) in Vec::from_iter(state.list_advisory_requests()) {
+            if state.table.get_machine(endpoint).answered_at.is_some() {
+                state.verifier.record_direct_advisory_answer(endpoint);
+            }
             let extension = compute_extension(state, plan, id);
             state.verifier.extend_advisory_deadline(endpoint, extension);
-            let is_down = tip.is_none() && state.down_machines.contains(&endpoint);
+            let is_down = tip.is_none()
+                && state.down_machines.contains(&endpoint)
+                && !state.has_inherited_tip(endpoint);
             // A full attempt would move the next round to a connection, on which the client cannot repeat it.
             let has_datagram_answer = state.table.get_machine(endpoint).has_datagram_answer
                 && !state.table.entries()[&id].has_datagram_failure;
@@ -219,7 +231,7 @@ impl AdvisoryRequests {
                 && entry.is_sent()
                 && !entry.has_datagram_failure
                 && entry.uses_datagrams
-                && !state.may_be_loaded()
+                && (is_down || !state.may_be_loaded())
                 && repeat_time.is_some_and(|time| scheduler.is_due(state.verifier.timeouts(), time))
             {
                 state.table.send(&mut state.verifier, id, Carrier::Datagram);
@@ -296,6 +308,12 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
                 policy.request_timeout.saturating_sub(used_duration).max(compute_loss_allowance(state, id))
             }
             Some(AdvisoryGap::Heavier(_)) => compute_loss_allowance(state, id),
+            // A restart may have interrupted its audit, whose round had this time.
+            Some(AdvisoryGap::Claim)
+                if state.has_inherited_tip(endpoint) && state.may_be_swamped(endpoint) =>
+            {
+                policy.request_timeout
+            }
             Some(AdvisoryGap::Claim)
                 if machine.is_busy && (machine.greeting.is_some() || state.has_load_witness(plan)) =>
             {

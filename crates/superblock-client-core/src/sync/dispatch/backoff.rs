@@ -9,7 +9,7 @@ use std::{cmp::Reverse, time::Duration};
 use superblock_verifier::{ATTEMPT_DATAGRAM_COUNT, Endpoint, PeerIndex, RequestId};
 
 use super::{
-    controls::{find_entry, list_machines},
+    controls::list_machines,
     state::{Purpose, SyncState},
 };
 use crate::{requests::Carrier, scheduler::Scheduler};
@@ -86,8 +86,6 @@ impl Backoff {
             && (self.is_paused || has_attempt())
             && state.has_datagram_answer()
             && state.may_be_loaded()
-            // The attempts add nothing to the load of a listed entry.
-            && find_entry(state, Carrier::Datagram).is_none()
     }
 
     /// Sends the check that is due. Returns whether checks replace the control requests by datagram.

@@ -1,7 +1,4 @@
 //! When and to whom the control requests go that the verifier's timeouts need. An omitted one only delays a timeout.
-//!
-//! Peers have not admitted the sync. So an attested sync's control request asks its listed entry again for the missing ones. Its
-//! answer can also bring such a claim, or say that it is pending, and either ends the attempt.
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -20,10 +17,6 @@ const UNDOUBLED_STEP_COUNT: usize = 6;
 const FLOOD_DURATION: Duration = Duration::from_millis(500);
 /// The interval of those requests while no peer has answered. Each can start a further flood.
 const UNANSWERED_FLOOD_INTERVAL: Duration = Duration::from_secs(1);
-/// The steps without an answer that go to the entry.
-const ENTRY_STEP_COUNT: usize = 2;
-/// The time that a control request to an entry gets for its batch.
-const BATCH_ALLOWANCE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub(super) struct Controls {
@@ -78,23 +71,13 @@ impl Controls {
             .copied()
             .filter(|_| !state.may_be_loaded() && !self.is_lagging);
         let carrier = if datagram_time <= now { Carrier::Datagram } else { Carrier::Stream };
-        let entry = find_entry(state, carrier).filter(|entry| {
-            self.step_count < ENTRY_STEP_COUNT && self.prompt_machine.is_none_or(|own| own == *entry)
-        });
-        match entry {
-            Some(entry) => {
-                let id = state.open_relay_request(entry, &state.list_attempted_peers());
-                self.send_request(state, id, carrier)
-            }
-            None => self.send_step(state, &list_machines(state, carrier), carrier, burst_count.unwrap_or(1)),
-        }
+        self.send_step(state, &list_machines(state, carrier), carrier, burst_count.unwrap_or(1));
         self.step_count += 1;
         // The link may have begun to filter datagrams.
         if carrier == Carrier::Datagram && (stream_time <= now || self.step_count % 8 == STREAM_STEP) {
             self.send_step(state, &list_machines(state, Carrier::Stream), Carrier::Stream, 1);
         }
-        let timeout = state.table.get_retransmission_timeout() - state.table.get_spread_allowance()
-            + BATCH_ALLOWANCE * u32::from(entry.is_some());
+        let timeout = state.table.get_retransmission_timeout() - state.table.get_spread_allowance();
         let interval = match self.step_count < STEP_REQUEST_COUNTS.len() && !self.is_lagging {
             true => timeout,
             false => {
@@ -135,13 +118,9 @@ impl Controls {
         for endpoint in prompt_machine.into_iter().chain(others).take(count.min(machines.len())) {
             self.machine_index += usize::from(Some(endpoint) != prompt_machine);
             let id = state.open_claim_request(endpoint, Purpose::Control);
-            self.send_request(state, id, carrier);
+            self.open_requests.push((id, endpoint, state.clock().run_time()));
+            state.table.send(&mut state.verifier, id, carrier);
         }
-    }
-
-    fn send_request(&mut self, state: &mut SyncState, id: RequestId, carrier: Carrier) {
-        self.open_requests.push((id, state.table.entries()[&id].endpoint, state.clock().run_time()));
-        state.table.send(&mut state.verifier, id, carrier);
     }
 
     /// Notes a prompt answer, and cancels the requests that a later answer has replaced or that are a window old.
@@ -165,22 +144,6 @@ impl Controls {
             state.cancel_requests(|_, other, _| other == id);
         }
     }
-}
-
-/// Returns a listed entry whose answer by `carrier` is a control, and takes one round trip.
-pub(super) fn find_entry(state: &SyncState, carrier: Carrier) -> Option<Endpoint> {
-    state.list_entries().find(|entry| {
-        let has_path = match carrier {
-            Carrier::Datagram => {
-                state.table.get_machine(*entry).has_datagram_answer && state.table.has_cookie(*entry)
-            }
-            Carrier::Stream => state.table.has_idle_connection(*entry) && !state.table.is_websocket(*entry),
-        };
-        has_path
-            && state.entries.order.is_listed_entry(*entry)
-            && state.has_room(*entry)
-            && state.verifier.timeouts().accepts_controls(*entry)
-    })
 }
 
 /// Returns the machines of the unrefuted peers that have answered. Those with the most common tip come first, because another

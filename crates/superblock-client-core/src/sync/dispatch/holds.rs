@@ -167,7 +167,7 @@ impl SyncState {
     }
 
     /// Returns the peers whose full attempts are under way, and could end with a relayed claim.
-    pub(super) fn list_attempted_peers(&self) -> BTreeSet<PeerIndex> {
+    fn list_attempted_peers(&self) -> BTreeSet<PeerIndex> {
         let attempts = self.list_requests().filter(|(id, entry, purpose)| {
             let peer = &self.evidence().nodes()[entry.endpoint.peer];
             matches!(purpose, Purpose::Claim(_))
@@ -259,11 +259,8 @@ impl Holds {
         }
         let is_holding = !peers.is_empty();
         let listed_entry = entries.iter().copied().find(|entry| state.entries.order.is_listed_entry(*entry));
-        if let Some(entry) = listed_entry {
-            // With a floor, the control requests ask for these claims.
-            if !state.verifier.timeouts().accepts_controls(entry) {
-                peers.extend(state.list_attempted_peers());
-            }
+        if listed_entry.is_some() {
+            peers.extend(state.list_attempted_peers());
             peers.extend(state.list_starting_peers().filter(|_| state.may_be_loaded()));
         }
         let compute_delay =

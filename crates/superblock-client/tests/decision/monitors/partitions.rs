@@ -248,6 +248,53 @@ fn dead_peers_distance_and_a_missing_signing_key_do_not_hide_the_heavier_side() 
     }
 }
 
+/// Only the peer protocol is cut. A direct claim request has 400 ms.
+#[test]
+fn a_relayed_claim_shortens_no_deadline_of_a_distant_down_peer() {
+    let partition = Partition {
+        heavier_peer_count: 1,
+        heavier_monitor_count: Some(0),
+        entry: Some(Side::Lighter),
+        load: Load::Idle,
+    };
+    for round_trip in [200, 320, 380] {
+        for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+            let peers = setup.peers.iter_mut().chain(&mut setup.entries);
+            peers.for_each(|node| (node.relay_fault, node.round_trip) = (RelayFault::None, to_duration(40)));
+            setup.peers[LIST_LENGTH - 1].round_trip = to_duration(round_trip);
+            setup.options.has_used_datagrams = true;
+            let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+            assert_eq!(result, Ok(HONEST.tip()), "{round_trip} ms, seed {}", setup.seed);
+        }
+    }
+}
+
+/// The link between the sides passes the monitors' probes, but no audit.
+fn list_tips_with_faulty_heavier_side(load: Load) -> Vec<superblock_chain::Hash> {
+    let partition =
+        Partition { heavier_peer_count: 2, heavier_monitor_count: Some(0), entry: Some(Side::Lighter), load };
+    let run_sync = |mut setup: SyncSetup| {
+        for monitor in &mut setup.monitors {
+            monitor.faulty_keys = std::mem::take(&mut monitor.down_keys);
+        }
+        setup.entries[0].relay_fault = RelayFault::None;
+        setup.run_sync().outcome.result.ok().map(|chain| chain.tip().hash)
+    };
+    partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().filter_map(run_sync).collect()
+}
+
+#[test]
+fn a_heavier_side_that_is_attested_faulty_gives_its_tip_on_an_idle_network() {
+    assert_eq!(list_tips_with_faulty_heavier_side(Load::Idle), [HONEST.tip().hash; 4]);
+}
+
+#[test]
+#[should_panic(expected = "T83: ")]
+fn a_heavier_side_that_is_attested_faulty_gives_no_lighter_tip_under_load() {
+    let tips = list_tips_with_faulty_heavier_side(Load::Busy);
+    assert!(!tips.contains(&LIGHTER.tip().hash), "T83: a sync has verified the lighter side");
+}
+
 /// No relay of the lighter side reaches a monitor of the heavier one, so those syncs are not attested.
 #[test]
 fn an_unattested_sync_follows_the_marks_of_one_monitor_or_asks_the_monitors() {
@@ -440,6 +487,27 @@ fn a_loss_of_10_percent_does_not_hide_a_heavier_entry() {
 #[test]
 fn a_loss_of_10_percent_does_not_hide_a_heavier_down_peer() {
     assert_eq!(list_lighter_seeds_with_loss(HEAVIER_DOWN_PEER, 0), [0; 0]);
+}
+
+#[test]
+fn one_lost_datagram_does_not_hide_a_heavier_down_peer_under_load() {
+    let partition = Partition { load: Load::Busy, ..HEAVIER_DOWN_PEER };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().step_by(2) {
+        setup.peers[LIST_LENGTH - 1] = build_node(&HONEST, Side::Heavier, Load::Busy)
+            .alter_datagrams(|context, _, actions| if context.index == 0 { Vec::new() } else { actions });
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+}
+
+/// Every sync asks it, so it gets no third one.
+#[test]
+#[should_panic(expected = "T69: ")]
+fn two_lost_datagrams_do_not_hide_a_heavier_down_peer() {
+    let mut setup = HEAVIER_DOWN_PEER.set_up_syncs(&HONEST, &LIGHTER).swap_remove(0);
+    setup.peers[LIST_LENGTH - 1] = build_node(&HONEST, Side::Heavier, Load::Idle)
+        .alter_datagrams(|context, _, actions| if context.index < 2 { Vec::new() } else { actions });
+    let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+    assert!(result != Ok(LIGHTER.tip()), "T69: two lost datagrams have made an honest peer late");
 }
 
 /// TCP's retransmissions take longer than a marked staller may delay a sync.
