@@ -53,7 +53,7 @@ Lighter tips in 300 simulated syncs at 10% loss each way, counting those that ha
 The second row broke seven tests of the time that stallers may cost, for example 15.5 s through a proxy against 14 s. Three guesses about the last failures were wrong: the limit on flights, a slow repair, and too short a deadline.
 A trace showed the cause. The third flight added a connection, the next round took that connection, and one lost segment outlasted a deadline that was made for datagrams.
 
-A *down* peer that has not answered still gets two datagrams, [also under load](bugs/t86-down-peer-late-after-one-loss.md), because all syncs ask it when it returns. So 3.6% miss its claim at that loss.
+A *down* peer that has not answered still gets two datagrams, [under load only behind a listed entry](bugs/t86-down-peer-late-after-one-loss.md), because all syncs ask it when it returns. So 3.6% miss its claim at that loss.
 
 ## A live *down* peer
 

@@ -98,6 +98,16 @@ impl SyncState {
         self.down_machines.contains(&endpoint) && self.evidence().has_stated_tip(endpoint)
     }
 
+    /// Returns whether the request for the claim of `endpoint` is repeated under load too: its hello reply reports no load, or it is
+    /// *down* and a listed entry would have relayed its claim.
+    fn accepts_repeats(&self, endpoint: Endpoint) -> bool {
+        let machine = self.table.get_machine(endpoint);
+        match machine.greeting {
+            Some(_) => !machine.is_busy,
+            None => self.down_machines.contains(&endpoint) && self.has_current_listed_entry(),
+        }
+    }
+
     /// Returns whether the entry `endpoint` has stated no tip, or one that its queue may have outdated. A relay request then fetches its claim.
     fn lacks_current_tip(&self, endpoint: Endpoint) -> bool {
         let machine = self.table.get_machine(endpoint);
@@ -231,7 +241,7 @@ impl AdvisoryRequests {
                 && entry.is_sent()
                 && !entry.has_datagram_failure
                 && entry.uses_datagrams
-                && (is_down || !state.may_be_loaded())
+                && (!state.may_be_loaded() || (tip.is_none() && state.accepts_repeats(endpoint)))
                 && repeat_time.is_some_and(|time| scheduler.is_due(state.verifier.timeouts(), time))
             {
                 state.table.send(&mut state.verifier, id, Carrier::Datagram);

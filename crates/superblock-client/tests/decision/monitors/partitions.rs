@@ -1,6 +1,12 @@
 //! Partitions between honest nodes, with each position of the monitors and the entries. The client reaches both sides.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use superblock_client_core::sync::Transport;
 use superblock_proof::Prover;
@@ -491,10 +497,25 @@ fn a_loss_of_10_percent_does_not_hide_a_heavier_down_peer() {
 
 #[test]
 fn one_lost_datagram_does_not_hide_a_heavier_down_peer_under_load() {
-    let partition = Partition { load: Load::Busy, ..HEAVIER_DOWN_PEER };
+    let partition = Partition { load: Load::Busy, entry: Some(Side::Lighter), ..HEAVIER_DOWN_PEER };
     for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().step_by(2) {
         setup.peers[LIST_LENGTH - 1] = build_node(&HONEST, Side::Heavier, Load::Busy)
             .alter_datagrams(|context, _, actions| if context.index == 0 { Vec::new() } else { actions });
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+}
+
+#[test]
+fn four_lost_claims_do_not_hide_an_idle_heavier_entry_among_busy_nodes() {
+    let partition = Partition { load: Load::Busy, ..HEAVIER_ENTRY };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().step_by(2) {
+        let claim_count = AtomicUsize::new(0);
+        setup.entries[0] =
+            build_node(&HONEST, Side::Heavier, Load::Idle).alter_datagrams(move |_, request, actions| {
+                let is_claim =
+                    matches!(request, DatagramRequest::Claim { tag, .. } if *tag != Default::default());
+                if is_claim && claim_count.fetch_add(1, Ordering::Relaxed) < 4 { Vec::new() } else { actions }
+            });
         assert_adopts_honest_tip(&setup.run_sync());
     }
 }
