@@ -76,6 +76,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t84-entry-answers-closed-windows](t84-entry-answers-closed-windows.md) | T84: an entry's answers closed the windows of peers that the wallet could not reach |
 | [t85-relayed-claim-shortened-first-round](t85-relayed-claim-shortened-first-round.md) | T85: a relayed claim made a distant *down* peer late |
 | [t86-down-peer-late-after-one-loss](t86-down-peer-late-after-one-loss.md) | T86: one lost datagram made a heavier *down* peer late, under load or after a restart |
+| [t87-late-pending-mark-caused-refusal](t87-late-pending-mark-caused-refusal.md) | T87: a late pending mark made a sync refuse for one paused peer |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |

@@ -55,6 +55,10 @@ const BATCH_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(977);
 /// That machine may be overloaded.
 const OVERLOAD_DEADLINE: Duration = Duration::from_secs(13);
 
+fn compute_overload_deadline(sync_deadline: Duration) -> Duration {
+    OVERLOAD_DEADLINE.min(sync_deadline / 2)
+}
+
 /// The runtime's timers stop while a phone is suspended, so even a sync that waits for a ticket reads the clock at this interval.
 const LONGEST_SLEEP: Duration = Duration::from_secs(4);
 
@@ -140,7 +144,7 @@ impl SyncMachine {
             Verifier::new(consensus, options.to_policy(), &candidates.peers, stored, generator.random())
                 .with_monitors(&candidates.monitors)
                 .with_other_nodes(candidates.list_nodes().skip(candidates.peers.len()).copied());
-        verifier.set_overload_deadline(OVERLOAD_DEADLINE.min(options.deadline / 2));
+        verifier.set_overload_deadline(compute_overload_deadline(options.deadline));
         if options.defers_datagrams {
             verifier.defer_datagrams();
         }

@@ -247,3 +247,17 @@ fn a_peer_that_returns_during_its_full_attempt_is_held_again() {
         assert!(!record.peers[0].claims.is_empty(), "seed {}", setup.seed);
     }
 }
+
+/// The peer completes connects, so its window lasts for half of the deadline. The relay says that its claim is pending from 8.5 s on.
+#[test]
+fn a_late_pending_mark_restarts_no_attempt_that_would_miss_the_deadline() {
+    let peer = SimulatedPeer::from_prover(&HONEST).delay_messages(|_, _| Duration::from_secs(100));
+    let peer = peer.alter_datagrams(|context, request, actions| {
+        let is_probe = matches!(request, DatagramRequest::Claim { nonce, .. } if *nonce == [0; 16]);
+        if is_probe && context.now >= to_duration(500) { actions } else { Vec::new() }
+    });
+    for mut setup in set_up_syncs(&[peer], &[create_busy_node()]) {
+        setup.options.deadline = Duration::from_secs(20);
+        assert_adopts_honest_tip(&setup.run_sync());
+    }
+}

@@ -23,6 +23,7 @@ use super::state::{HoldStage, Purpose, SyncState};
 use crate::{
     requests::Entry,
     scheduler::{Need, Priority, Scheduler},
+    sync::compute_overload_deadline,
 };
 
 /// A relay starts a batch at this interval, and then waits for a silent peer for at most 400 ms.
@@ -134,6 +135,16 @@ impl SyncState {
             && self
                 .get_request(id)
                 .is_some_and(|(endpoint, _)| self.list_pending_relays(endpoint.peer).next().is_some())
+            && (self.table.entries()[&id].first_attempt_at.is_none() || self.has_time_for_restart())
+    }
+
+    /// Returns whether a full attempt that starts again after the hold ends before the deadline, even at a machine that completes connects.
+    fn has_time_for_restart(&self) -> bool {
+        let (deadline, end) =
+            (self.options.deadline, self.hold_times.end.unwrap_or_else(|| self.compute_hold_end()));
+        let attempt_duration =
+            compute_overload_deadline(deadline).max(self.evidence().policy().claim_timeout);
+        deadline.saturating_sub(self.clock().elapsed() + end.saturating_sub(self.now())) >= attempt_duration
     }
 
     /// Returns whether `id` is an unsent request to a peer whose only relayed claim is a few blocks behind the heaviest tip.
