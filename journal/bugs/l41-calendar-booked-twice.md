@@ -9,4 +9,7 @@ The second prover's host had become faster, which the gate took for proof of a f
 
 **Fix.** The calendar shrinks only while first hellos are deferred, and the clearing comes first. A gate that hellos have saturated keeps its limit and its waits while it has tickets.
 
-**Tests.** `unused_tickets_shorten_the_calendar_only_for_new_calls` and `a_node_that_becomes_faster_keeps_its_calendar`.
+**A regression.** If apps never retried, an idle node now signed the wait of its abandoned calendar for up to 42 s. A model that tested the change and wrote none of it used those reports at a hostile entry, which refused 45 to 75% of its wallets.
+Such a node now reports no wait once it has measured the attendance.
+
+**Tests.** `an_idle_node_reports_no_wait_for_abandoned_tickets`, `unused_tickets_shorten_the_calendar_only_for_new_calls` and `a_node_that_becomes_faster_keeps_its_calendar`.

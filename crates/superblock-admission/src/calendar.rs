@@ -96,6 +96,11 @@ impl Calendar {
         attendance.map_or(1.0, |share| share.max(LOWEST_EXPECTED_ATTENDANCE))
     }
 
+    /// Returns whether most holders of tickets do not return.
+    pub fn is_abandoned(&self) -> bool {
+        self.find_attendance().is_some_and(|share| share < LOW_ATTENDANCE)
+    }
+
     fn find_attendance(&self) -> Option<f64> {
         (self.attendance.get_weight() > ATTENDANCE_PACKETS / 2.0).then(|| self.attendance.get_value())
     }
@@ -132,7 +137,7 @@ impl Calendar {
 
     /// Shortens the waits for `duration`, if the holders of tickets do not return.
     pub fn shrink_waits(&mut self, now: f64, duration: f64) {
-        if self.find_attendance().is_some_and(|share| share < LOW_ATTENDANCE) {
+        if self.is_abandoned() {
             let (start_time, factor) = (now + KEPT_SECONDS, (-duration / SHRINK_SECONDS).exp());
             self.end_times
                 .iter_mut()

@@ -705,6 +705,10 @@ impl Gate {
             true => STARVED_WAIT_SECONDS,
             false => SHORT_WAIT_SECONDS * f64::from(has_deferral),
         };
+        // A new call gets a spare token then, and a hostile entry could use the report to refuse its wallets.
+        let is_idle =
+            self.calendar.is_abandoned() && self.bucket.has_spare_tokens() && !self.has_waiting_arrivals(now);
+        let hello_wait = if is_idle { 0.0 } else { hello_wait };
         GateStatus {
             backlog_length: self.controller.get_forecast().filter(|_| self.has_short_backlog).map(
                 |forecast| {

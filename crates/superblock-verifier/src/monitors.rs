@@ -77,6 +77,11 @@ impl Evidence {
         }
     }
 
+    /// Returns whether `node` is a monitor. Their nodes follow the peers.
+    pub fn is_monitor(&self, PeerIndex(node): PeerIndex) -> bool {
+        node.checked_sub(self.peers().len()).is_some_and(|index| index < self.monitors.len())
+    }
+
     /// Returns whether the list has monitors.
     pub fn has_monitors(&self) -> bool {
         !self.monitors.is_empty()

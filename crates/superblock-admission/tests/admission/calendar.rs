@@ -89,6 +89,13 @@ fn unused_tickets_shorten_the_calendar_only_for_new_calls() {
 }
 
 #[test]
+fn an_idle_node_reports_no_wait_for_abandoned_tickets() {
+    let (mut node, _) = Node::create_after_surge(10);
+    let status = node.apply_load(18, IDLE).0;
+    assert!(status.wait > Duration::from_secs(10) && status.hello_wait.is_zero(), "{status:?}");
+}
+
+#[test]
 fn a_further_hello_gets_a_spare_token_once_no_new_call_waits() {
     let ((mut node, _), (address, source)) = (Node::create_after_surge(10), create_source(0));
     assert_eq!(node.gate.answer_hello(node.now, address, source, Some(1000)), None);

@@ -126,7 +126,13 @@ impl Network {
         let list =
             self.create_list(version, monitors).sign(self.chain.consensus().genesis().hash, &self.publisher);
         for node in self.peers.iter().chain(&self.monitors) {
-            node.node.handle().peer_list().adopt_list(list.as_ref().unwrap().to_toml()).unwrap();
+            // A node may have fetched the list from an earlier one.
+            let result = node.node.handle().peer_list().adopt_list(list.as_ref().unwrap().to_toml());
+            assert!(
+                result.is_ok()
+                    || matches!(result, Err(superblock_node::AdoptListError::Stale { current_version, .. }) if current_version == version),
+                "{result:?}"
+            );
         }
     }
 

@@ -6,7 +6,7 @@
 use std::{cmp::Reverse, collections::BTreeSet};
 
 use superblock_chain::Work;
-use superblock_verifier::{AdvisoryGap, Endpoint, TipIndex};
+use superblock_verifier::{AdvisoryGap, Endpoint, PeerIndex, TipIndex};
 
 use super::{
     Halt, Planner, Step, dispute::CLOSE_RACE_SAMPLE_COUNT, fork_search::EXPENSIVE_RATIO, wait_until,
@@ -48,14 +48,15 @@ impl Planner<'_> {
         Halt::Pending
     }
 
-    /// Continues unless `leader`, the heaviest drawn tip, is below the stored chain, and an undrawn machine may reach that.
+    /// Continues unless `leader`, the heaviest drawn tip, is below the stored chain, and an undrawn peer or an entry may reach that.
     pub(super) fn seek_stored_work(&mut self, leader: TipIndex) -> Step<()> {
         let evidence = self.evidence;
         if evidence.check_floor(leader).is_ok() {
             return Ok(());
         }
         let mut gaps = evidence.list_advisory_gaps(leader);
-        gaps.retain(|(_, gap)| match *gap {
+        gaps.retain(|(endpoint, gap)| match *gap {
+            _ if evidence.is_monitor(PeerIndex(endpoint.peer)) => false,
             AdvisoryGap::Claim => true,
             AdvisoryGap::Heavier(tip) | AdvisoryGap::Lighter(tip) => evidence.check_floor(tip).is_ok(),
         });

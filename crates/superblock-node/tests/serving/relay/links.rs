@@ -94,7 +94,10 @@ async fn a_ticket_has_no_load_report_if_the_first_witness_has_a_far_shorter_queu
     let nonce = encode_witnesses([report.witness]);
     let hello = DatagramRequest::Hello { tag: TAG, nonce, wait_limit_ms: None, attest: None }.encode();
     wait_until(async || {
-        crate::admission::fetch_ticket(&client).await;
+        // A shorter queue is within the margin of a referral.
+        if crate::admission::fetch_ticket(&client).await.ticket.wait_ms < 4000 {
+            return false;
+        }
         let mut request = create_peer_request(&node, 1, cookie);
         request.load_report = Some(report);
         exchange_request(&node, &link, request).await;
