@@ -8,6 +8,6 @@ Found by a model that tested the fix of [T69](t69-partition-hides-heavier-chain.
 
 **Fix.** Before that refusal, the planner examines the advisory tips that reach the stored chain against the heaviest drawn one. Promoting them at once would have been simpler, but would let a stalling entry block the wider draw.
 
-At first that included the monitors. In `monitors-shallow-fork.toml` such wallets then verified the honest tip, which no peer claimed, where the scenario and the checker require a refusal. So a wallet that only a monitor could serve still refuses.
+At first that included the monitors when most of them are heavier than every drawn peer. In `monitors-shallow-fork.toml` such wallets then verified the honest tip, which no peer claimed, where the scenario and the checker require a refusal. They now refuse, as a wallet without that chain does.
 
 **Test.** `a_client_with_the_heavier_sides_chain_keeps_following_it`.

@@ -48,15 +48,18 @@ impl Planner<'_> {
         Halt::Pending
     }
 
-    /// Continues unless `leader`, the heaviest drawn tip, is below the stored chain, and an undrawn peer or an entry may reach that.
+    /// Continues unless `leader`, the heaviest drawn tip, is below the stored chain, and an undrawn machine may reach that.
     pub(super) fn seek_stored_work(&mut self, leader: TipIndex) -> Step<()> {
         let evidence = self.evidence;
         if evidence.check_floor(leader).is_ok() {
             return Ok(());
         }
+        // A wallet without that chain refuses then, and takes no tip that only the monitors have.
+        let is_below_floor =
+            evidence.find_attested_header().is_some_and(|header| header.work > self.get_work(leader));
         let mut gaps = evidence.list_advisory_gaps(leader);
         gaps.retain(|(endpoint, gap)| match *gap {
-            _ if evidence.is_monitor(PeerIndex(endpoint.peer)) => false,
+            _ if is_below_floor && evidence.is_monitor(PeerIndex(endpoint.peer)) => false,
             AdvisoryGap::Claim => true,
             AdvisoryGap::Heavier(tip) | AdvisoryGap::Lighter(tip) => evidence.check_floor(tip).is_ok(),
         });

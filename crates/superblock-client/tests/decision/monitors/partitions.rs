@@ -506,6 +506,18 @@ fn one_lost_datagram_does_not_hide_a_heavier_down_peer_under_load() {
 }
 
 #[test]
+#[should_panic(expected = "T69: ")]
+fn one_lost_datagram_does_not_hide_a_heavier_down_peer_under_load_without_a_listed_entry() {
+    let partition = Partition { load: Load::Busy, ..HEAVIER_DOWN_PEER };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().step_by(2) {
+        setup.peers[LIST_LENGTH - 1] = build_node(&HONEST, Side::Heavier, Load::Busy)
+            .alter_datagrams(|context, _, actions| if context.index == 0 { Vec::new() } else { actions });
+        let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+        assert!(result != Ok(LIGHTER.tip()), "T69: one lost datagram has made an honest peer late");
+    }
+}
+
+#[test]
 fn four_lost_claims_do_not_hide_an_idle_heavier_entry_among_busy_nodes() {
     let partition = Partition { load: Load::Busy, ..HEAVIER_ENTRY };
     for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().step_by(2) {
