@@ -58,3 +58,9 @@ The second gap hid a fault of the wallet, which ignored a drawn peer's hello ([T
 Two positions of the partition scenario need no check of the floor ([why](bugs/flaky-unattested-partition.md)). A second model, which had not made that change, confirmed it:
 the floor applies only to an attested sync or one with an unheard peer, so the requirement tested which machine a hedge chose. Both positions still allow no lighter tip at all after the marks, which implies the floor.
 `the_floor_holds_whichever_side_has_most_monitors_and_no_entry` checks them in virtual time, with every sync attested and no marks.
+
+## Open doubts
+
+- **The load's observer has three exemptions for joint replies,** found by reading. After a joint bundle, a repair and a second claimed tip, it does not record a body that ends in no claimed tip, which can hide one node's mixed proof.
+  A joint answer may end in any claimed tip. A tail is compared with nothing where other chunks cover it. None hides a wrong adopted tip.
+- **Two partition scenarios adopted lighter tips on starved cores,** in 2 and 11 of about 240 syncs of the burst, at b9f7a404. The generator lagged by 0.1 s, so the heavier peers probably missed their deadlines, as in T69. They pass on idle cores.

@@ -16,3 +16,11 @@ Each has a regression test here. `cargo test --workspace NAME` runs one.
 | A slow link or a wrong clock blames honest peers | `slow_link_blames_no_peer`, `wrong_clock_blames_no_peer_and_adopts_no_fork` |
 | An old tip returned without an error | `stored_tip_is_never_returned_without_peers`, `follower_reports_new_tips_reorgs_outages_and_a_frozen_network` |
 | Dead sockets after a resume | `dead_sockets_are_replaced_after_a_suspension_or_a_network_change` |
+
+## Leads from a reading of cafbdbea
+
+A model that wrote none of the code suspects these. None has been reproduced.
+
+- A stopped miner does not refresh `claim_times`, so it can resume before the proof of a peer that has just finished its download.
+- A forged datagram with an old list from a listed entry's address counts as that entry's failure, and delays a new list by a minute.
+- On a nearly full disk, a crash during the second write of replaced transactions can overwrite some that the first has saved.

@@ -24,7 +24,7 @@ A hostile entry could already triple it.
 Only the first witness counts. With the shortest of three, one node with an empty queue would get three times its own hellos in addition.
 
 **A starved node must look full.** It answers few hellos, so it books few, and its short report attracted the further hellos of every phone that named it: 15,000 to 27,000 packets a second instead of 7,000.
-It now reports 30 s. The one run without that, with referrals, collapsed the whole network within 12 s; none of 17 with it did.
+It now reports 30 s. The one run without that, with referrals, collapsed the whole network within 12 s; none with it did, except one whose nodes started after the phones.
 
 ## How full the calendar may be
 

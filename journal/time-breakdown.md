@@ -230,3 +230,74 @@ The provers mostly waited, so coordination comes first:
 **Questions for separate machines.** One machine has no provers of different speeds, and in its model a hello costs as much as any packet. At the real size:
 how much of the provers' idle time does a fuller calendar remove, does a choice at the first hello end the tail, and does a pause, a restart or a new list behind 32 entries overload another machine?
 The smallest cluster for that has 20 provers, 3 monitors, and the 56 generators of four cores that 50,000 syncs a second need.
+
+[referrals](referrals.md) has the experiments. The runs below are on a second set of machines, with release builds. That cluster also had to answer how many entries carry 100,000 syncs a second, for which 90 entries and 74 more generators were added.
+
+### Fourth table: b9f7a404
+
+**The limit.** From 28 to 56 s these provers handled 21,000 packets a second while 30% idle, and with 0.5.0 up to 24,300 while 7% idle. I take 25,000. At 11.3 packets a sync, 2 million phones need 45 s, so the least p99 is 25 s.
+That is too low if, as on the first machines, a hello's packets cost 1.4 times the others.
+
+| build, in this order | median s | p99 s | 90% by s | last by s | `overloaded` | packets in + out | idle until 90% | provers finished, s |
+|---|---|---|---|---|---|---|---|---|
+| b9f7a404 | 31.4 | **42.7** | 56.7 | 64.0 | 8,165 | 3.45 + 7.83 | 26% | 57 to 63 |
+| 0.5.0 | 33.3 | 68.2 | 68.2 | 93.1 | 469,065 | 5.26 + 9.53 | 19% | 70 to 87 |
+| b9f7a404 | 31.2 | **47.9** | 57.1 | 64.8 | 33,916 | 3.50 + 7.82 | 28% | 58 to 64 |
+| 0.5.0 | 36.3 | 73.1 | 70.7 | 101.4 | 554,356 | 4.91 + 9.15 | 25% | 68 to 100 |
+| 55900c20, two provers killed at 10 s | 34.7 | **62.8** | | | 216,464 | | 17% | 65 to over 75 |
+
+All phones verified in every run. The last one also had 4,421 attempts that ended at their deadline. `superblock check` read each generator's history of the three new runs with the nodes' event logs, and found no violation and nothing unchecked. It did not get the disks.
+
+The first run:
+
+| phase | 50% by s | 90% by s | last by s | typical sync s | slowest 1% s |
+|---|---|---|---|---|---|
+| refused attempts, and the wait for a retry | 10.1 | 18.1 | 63.3 | 0.00 | 20.6 |
+| queue | 39.8 | 55.8 | 63.3 | 30.5 | 25.3 |
+| claims | 40.7 | 56.7 | 64.0 | 0.91 | 0.74 |
+| data | 40.7 | 56.7 | 64.0 | 0.00 | 0.00 |
+
+| until 90%, in % of the CPU time | computing | own system calls | tunnel and others | taken by the host | disk | idle | packets/s in, out |
+|---|---|---|---|---|---|---|---|
+| 20 provers | 9 | 7 | 44 | 14 | 0 | **26** | 5,800, 12,700 |
+| 3 monitors | 4 | 2 | 10 | 19 | 0 | 65 | 400, 400 |
+| 56 generators | 25 | 7 | 7 | 8 | 0 | 53 | 4,500, 2,000 |
+
+Thousands verified a second, in steps of 5 s: 4, 10, 15, 13, 21, 38, 44, 47, 49, 51, 50, 44, 12.
+
+**The last phones were last because they arrived last.** The slowest 1% of the second run were retries that waited 53 s. I did not trace them; on the first machines they had been deferred at a slow prover, or in the surge's first second.
+
+**What stands in the way.**
+
+1. **Provers are a third idle in the drain:** 50% from 20 to 24 s, and 18 to 42% until 56 s. Tickets are booked up to 40 s ahead, and a fuller calendar [did not lower the p99](referrals.md#how-full-the-calendar-may-be). Only calling phones when there is room would remove that.
+2. **The surge itself serves a tenth of the phones,** because the hellos and their replies take 11,000 packets a second. On the first machines they took nearly all of the slowest provers. One run there whose nodes started 4 s after the phones got 49,000 packets a second at each, and verified almost nothing for 55 s.
+3. **A sync has 11.3 packets.** Further hellos and waits are 0.5 of them, and the relays' requests 0.3.
+
+### Events behind entries: 55900c20
+
+No attempt was refused. The 32,000/s runs have a timeout of 20 s, and all have the reorg after 6 s. Only the generators' own checks ran. Their lag had a p99 of 4 to 8 ms at the median generator, and up to 1.2 s at the worst in the last row.
+
+| run | median; p99 s | p99 by 5 s of arrival | peak packets/s at that prover; at another | entries idle |
+|---|---|---|---|---|
+| 32,000/s, 32 entries, a pause of 3 s | 0.54; 4.94 | 1.1, 1.9, 5.5, 1.7, 0.9, 0.9, 0.8 | 3,900; 1,400 | 44% |
+| a restart | 0.52; 0.98 | 1.0, 1.1, 1.5, 0.7, 0.8, 0.7, 0.8 | 10,700; 1,500 | 47% |
+| a new list, with old lists in all phones | 0.89; 1.94 | 1.1, 1.2, 6.8, 1.7, 1.9, 2.3, 2.1 | 7,000; **6,900** | 32% |
+| 100,000/s, 90 entries, a restart | 0.53; 2.11 | 1.1, 1.5, 2.8, 1.2, 1.1 | 20,000; 3,700 | 41% |
+
+A prover normally has 1,300 packets a second with 32 entries, and 3,400 with 90. Before the list [came by datagram](bugs/l55-list-connections-collapse-entries.md), its run collapsed to a fifth of the goodput.
+After a pause, the slowest syncs end 3 to 4 s after the peer's return: a relay waits 1 s for it, and a sync asks again up to 1.2 s later.
+
+### On one machine
+
+`scripts/measure-overload --quick`, 0.5.0 and 4a3c517d alternately, as release builds on 32 idle cores, with eight cases at once. Capacities have steps of 10%. No run had a violation. The floods were not run.
+
+| case | 0.5.0 | 4a3c517d |
+|---|---|---|
+| capacity, calls/s | 458, 416, 378 | 416, 344, 503 |
+| Zipf | 396, 527, 360 | 436, 436, 396 |
+| 12% payments | 304, 304, 304 | 334, 276, 368 |
+| the fork | 138, 138, 138 | **114, 138, 126** |
+| monitors | 308, 339, 339 | **231, 308, 308** |
+| 1,200/s for 10 s, all verified: p99 s | 31.9, 35.1, 34.9 | 29.0, 30.8, 28.5 |
+| 60/s: p99 s | 0.31, 0.32, 0.33 | 0.32, 0.32, 0.32 |
+| the same at 10% loss | 4.6, 5.8, 4.5 | 4.5, 4.9, 4.7 |
