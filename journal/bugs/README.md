@@ -296,3 +296,4 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [l55-list-connections-collapse-entries](l55-list-connections-collapse-entries.md) | L55: the connections for a new list collapsed the entries |
 | [l40-deferral-avalanche](l40-deferral-avalanche.md) | L40: deferred tickets caused more deferrals, on all nodes |
 | [l41-calendar-booked-twice](l41-calendar-booked-twice.md) | L41: a node forgot its calendar during a surge, and booked it again |
+| [w70-unready-entry-keeps-websockets](w70-unready-entry-keeps-websockets.md) | W70, the node's part: an unready entry machine kept its WebSocket wallets |

@@ -9,6 +9,7 @@ use std::{
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use futures_util::FutureExt;
@@ -22,7 +23,7 @@ use tokio::{
     io::{AsyncRead, ReadBuf},
     net::{TcpStream, tcp::OwnedReadHalf},
     sync::oneshot,
-    time::timeout,
+    time::{sleep, timeout},
 };
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 
@@ -38,6 +39,10 @@ use crate::http::describe_readiness;
 const MAXIMUM_HEADER_BYTES: usize = 72 << 10;
 /// A longer request counts toward the table's limit on buffered bytes.
 const USUAL_HEADER_BYTES: usize = 4 << 10;
+/// An open WebSocket is closed when [`RELEASE_CHECK_COUNT`] checks in a row, at this interval, find the node unready.
+/// So a usual sync finishes, and a wallet that needs longer continues at another machine.
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const RELEASE_CHECK_COUNT: u32 = 3;
 
 /// Records the bytes of an unfinished request in the connection table.
 struct HeaderReader<'a> {
@@ -93,7 +98,11 @@ fn build_response(server: &Server, request: &Request<Incoming>) -> Response<Stri
         "/health" if is_read => describe_readiness(&server.node),
         _ if request.headers().contains_key(header::UPGRADE) => {
             match create_response_with_body(request, String::new) {
-                Ok(response) => return response,
+                // The proxy then tries the next machine.
+                Ok(response) => match describe_readiness(&server.node) {
+                    (StatusCode::OK, _) => return response,
+                    refusal => refusal,
+                },
                 Err(error) => (StatusCode::BAD_REQUEST, error.to_string()),
             }
         }
@@ -144,6 +153,15 @@ async fn answer_request(
     None
 }
 
+async fn wait_until_unready(server: &Server) {
+    let mut unready_count = 0;
+    while unready_count < RELEASE_CHECK_COUNT {
+        sleep(RELEASE_CHECK_INTERVAL).await;
+        let is_ready = describe_readiness(&server.node).0 == StatusCode::OK;
+        unready_count = if is_ready { 0 } else { unready_count + 1 };
+    }
+}
+
 /// Serves one connection. After an upgrade, it is treated like one of the node's own port.
 pub(super) async fn serve(
     server: Arc<Server>,
@@ -164,7 +182,10 @@ pub(super) async fn serve(
         return server.metrics.record_refusal(Refusal::Overload);
     }
     let Ok(Some((stream, slot))) = receiver.await else { return };
-    connection::serve(server, stream, slot).await;
+    tokio::select! {
+        () = connection::serve(server.clone(), stream, slot) => {}
+        () = wait_until_unready(&server) => {}
+    }
 }
 
 #[cfg(test)]

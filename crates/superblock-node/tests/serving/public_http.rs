@@ -19,7 +19,7 @@ use tokio::{
 };
 use tokio_tungstenite::{
     WebSocketStream, client_async,
-    tungstenite::{Message, client::IntoClientRequest},
+    tungstenite::{Error, Message, client::IntoClientRequest},
 };
 
 use crate::{admission::fetch_ticket, datagrams::Client, fixture::*};
@@ -39,6 +39,14 @@ async fn upgrade_stream<S: AsyncRead + AsyncWrite + Unpin>(
     let mut request = "ws://entry.example/superblock".into_client_request().unwrap();
     request.headers_mut().insert("x-forwarded-for", forwarded_ip.parse().unwrap());
     client_async(request, stream).await.unwrap().0
+}
+
+/// Returns the HTTP status with which the upgrade of `stream` is refused.
+async fn fetch_refusal_status(stream: impl AsyncRead + AsyncWrite + Unpin) -> u16 {
+    match client_async("ws://entry.example/superblock", stream).await.err() {
+        Some(Error::Http(response)) => response.status().as_u16(),
+        error => panic!("expected an HTTP error, got {error:?}"),
+    }
 }
 
 async fn open_websocket(address: SocketAddr, forwarded_ip: &str) -> WebSocketStream<TcpStream> {
@@ -153,6 +161,18 @@ async fn only_the_probes_are_served_and_each_connection_has_one_request() {
     let reply =
         exchange_text(address, "GET / HTTP/1.1\r\nUpgrade: websocket\r\nConnection: upgrade\r\n\r\n").await;
     assert!(reply.starts_with("HTTP/1.1 400"), "{reply}");
+}
+
+#[tokio::test]
+async fn an_unready_machine_refuses_the_upgrade_and_closes_its_websockets() {
+    let (node, address) = start_node(ServerLimits { idle_timeout: 2 * TIMEOUT, ..create_limits() }, &[]);
+    let socket = open_websocket(address, "").await;
+    node.node.set_draining(true);
+    let stream = TcpStream::connect(address).await.unwrap();
+    assert_eq!(fetch_refusal_status(stream).await, 503);
+    wait_for_close(socket).await;
+    node.node.set_draining(false);
+    check_proof_and_send(&node, open_websocket(address, "").await, MAXIMUM_WEBSOCKET_MESSAGE_BYTES).await;
 }
 
 #[tokio::test]

@@ -31,13 +31,16 @@ fn build_command(directory: &Path, command_line: &str) -> Command {
     command
 }
 
-async fn start_nginx(directory: &Path, address: SocketAddr, upstream_address: SocketAddr) -> Process {
+async fn start_nginx(directory: &Path, address: SocketAddr, upstream_addresses: &[SocketAddr]) -> Process {
     let command_line = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=entry.example \
                         -keyout entry.example.key -out entry.example.crt";
     assert!(build_command(directory, command_line).output().unwrap().status.success());
+    let server_line = SITE.lines().find(|line| line.contains("127.0.0.1:7402")).unwrap();
+    let server_lines =
+        upstream_addresses.iter().map(|address| server_line.replace("127.0.0.1:7402", &address.to_string()));
     let site = SITE
         .replace("listen 443", &format!("listen {address}"))
-        .replace("127.0.0.1:7402", &upstream_address.to_string())
+        .replace(server_line, &String::from_iter(server_lines))
         .replace("/etc/ssl/", "");
     let paths =
         ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|name| format!("{name}_temp_path {name};"));
@@ -69,7 +72,7 @@ fn connect_tls(directory: &Path, address: SocketAddr) -> (Process, tokio::net::U
 async fn nginx_ends_tls_and_names_the_wallet_whatever_header_that_sends() {
     let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::reserve().unwrap());
     let (node, upstream_address) = start_node(create_limits(), &[&format!("{PROXY_IP}/32")]);
-    let _nginx = start_nginx(directory.path(), port.address(), upstream_address).await;
+    let _nginx = start_nginx(directory.path(), port.address(), &[upstream_address]).await;
     let [(_first_client, first_stream), (_second_client, second_stream)] =
         [(); 2].map(|()| connect_tls(directory.path(), port.address()));
     check_proof_and_send(&node, upgrade_stream(first_stream, "").await, MAXIMUM_WEBSOCKET_MESSAGE_BYTES)
@@ -78,4 +81,65 @@ async fn nginx_ends_tls_and_names_the_wallet_whatever_header_that_sends() {
     let (_, message) = connect_wallet(&node, socket, 100, &build_early_request(&node).await).await;
     let response: Response = decode(&message).unwrap();
     assert!(matches!(response, Response::Wait(_)), "{response:?}");
+}
+
+/// Each of two machines is the only ready one in turn, so the wallet's address selects a faulty one first at least once.
+#[tokio::test]
+#[ignore = "needs nginx and openssl"]
+async fn nginx_passes_over_a_dead_hung_or_draining_machine() {
+    let directory = tempfile::tempdir().unwrap();
+    let machines = [(); 2].map(|()| start_node(create_limits(), &[&format!("{PROXY_IP}/32")]));
+    let ports = [(); 2].map(|()| ReservedPort::reserve().unwrap());
+    let proxy_port = ReservedPort::reserve().unwrap();
+    let addresses = ports.each_ref().map(ReservedPort::address);
+    let _nginx = start_nginx(directory.path(), proxy_port.address(), &addresses).await;
+    machines[1].0.node.set_draining(true);
+    for fault in ["dead", "hung", "draining"] {
+        for [ready_address, faulty_address] in [addresses, [addresses[1], addresses[0]]] {
+            let ready_listener = bind_listener(ready_address).unwrap();
+            let faulty_listener = (fault != "dead").then(|| bind_listener(faulty_address).unwrap());
+            let serve_faulty_machine = async {
+                match &faulty_listener {
+                    Some(listener) if fault == "draining" => {
+                        forward_connections(listener, machines[1].1).await
+                    }
+                    _ => std::future::pending().await,
+                }
+            };
+            let (_client, stream) = connect_tls(directory.path(), proxy_port.address());
+            let run_wallet = async {
+                let socket = upgrade_stream(stream, "").await;
+                check_proof_and_send(&machines[0].0, socket, MAXIMUM_WEBSOCKET_MESSAGE_BYTES).await;
+            };
+            // nginx would leave a hung machine after 60 s by default.
+            tokio::select! {
+                result = timeout(Duration::from_secs(40), run_wallet) => result.expect(fault),
+                () = forward_connections(&ready_listener, machines[0].1) => {}
+                () = serve_faulty_machine => {}
+            }
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs nginx and openssl"]
+async fn nginx_keeps_an_idle_websocket_and_refuses_only_while_no_machine_is_ready() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::reserve().unwrap());
+    let machines = [(); 2].map(|()| start_node(create_limits(), &[]));
+    let _nginx = start_nginx(directory.path(), port.address(), &[machines[0].1, machines[1].1]).await;
+    machines.iter().for_each(|(machine, _)| machine.node.set_draining(true));
+    let (_client, stream) = connect_tls(directory.path(), port.address());
+    assert_eq!(fetch_refusal_status(stream).await, 503);
+    machines[0].0.node.set_draining(false);
+    let (_client, stream) = connect_tls(directory.path(), port.address());
+    let socket = upgrade_stream(stream, "").await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    check_proof_and_send(&machines[0].0, socket, MAXIMUM_WEBSOCKET_MESSAGE_BYTES).await;
+}
+
+async fn forward_connections(listener: &tokio::net::TcpListener, address: SocketAddr) {
+    while let Ok((mut stream, _)) = listener.accept().await {
+        let mut upstream = TcpStream::connect(address).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut upstream).await });
+    }
 }
