@@ -52,9 +52,6 @@ pub enum UndecidedReason {
     Suspended,
     #[error("the nodes are overloaded, and admit this call only after its timeout")]
     Overloaded,
-    #[deprecated(note = "no sync returns it since 0.4.0")]
-    #[error("peers delayed the decision")]
-    Delayed,
 }
 
 /// `claimed_work` is 0 if the peers have named only [`KnownTip::UNHEARD`](superblock_wire::KnownTip::UNHEARD), or are of a release
@@ -84,8 +81,6 @@ impl UndecidedReason {
             Self::FutureChain { .. } => "future_chain",
             Self::HeaderBudget => "header_budget",
             Self::Deadline => "deadline",
-            #[expect(deprecated, reason = "programs of 0.3.0 match it")]
-            Self::Delayed => "delayed",
             Self::Suspended => "suspended",
             Self::Overloaded => "overloaded",
         }

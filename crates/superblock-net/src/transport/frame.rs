@@ -22,16 +22,9 @@ pub struct ByteCounter(Arc<Counts>);
 struct Counts {
     sent: AtomicU64,
     received: AtomicU64,
-    receive_listener: Option<Box<dyn Fn(usize) + Send + Sync>>,
 }
 
 impl ByteCounter {
-    /// Returns a counter that calls `listener` with the byte count of each read from the stream.
-    /// Those bytes are not authenticated yet.
-    pub fn with_receive_listener(listener: impl Fn(usize) + Send + Sync + 'static) -> Self {
-        Self(Arc::new(Counts { receive_listener: Some(Box::new(listener)), ..Counts::default() }))
-    }
-
     /// Returns the number of bytes written.
     pub fn sent_byte_count(&self) -> u64 {
         self.0.sent.load(Ordering::Relaxed)
@@ -55,9 +48,6 @@ impl ByteCounter {
     /// Adds `byte_count` read bytes.
     pub(crate) fn record_received(&self, byte_count: usize) {
         self.0.received.fetch_add(byte_count as u64, Ordering::Relaxed);
-        if let Some(listener) = &self.0.receive_listener {
-            listener(byte_count);
-        }
     }
 }
 

@@ -1,8 +1,3 @@
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
-};
-
 use superblock_chain::Hash;
 use superblock_net::transport::{ByteCounter, Connection, TransportError, accept, connect};
 use superblock_wire::{
@@ -107,13 +102,9 @@ async fn the_length_limit_applies_before_the_body_arrives() {
 
 #[tokio::test]
 async fn a_dripped_frame_is_reported_and_survives_cancelled_reads() {
-    let reported_count = Arc::new(AtomicUsize::new(0));
-    let listener_count = reported_count.clone();
-    let counter = ByteCounter::with_receive_listener(move |byte_count| {
-        listener_count.fetch_add(byte_count, Ordering::Relaxed);
-    });
-    let (mut client, mut server) = connect_pair(counter).await;
-    reported_count.store(0, Ordering::Relaxed);
+    let counter = ByteCounter::default();
+    let (mut client, mut server) = connect_pair(counter.clone()).await;
+    let handshake_byte_count = counter.received_byte_count();
     let frames = server.writer.encrypt_messages(&["dripped"]).unwrap();
     let (last_byte, leading_bytes) = frames.split_last().unwrap();
     for (index, byte) in leading_bytes.iter().enumerate() {
@@ -123,7 +114,7 @@ async fn a_dripped_frame_is_reported_and_survives_cancelled_reads() {
             _ = client.reader.read_message(100) => panic!("the frame is incomplete"),
             () = tokio::task::yield_now() => {}
         }
-        assert_eq!(reported_count.load(Ordering::Relaxed), index + 1);
+        assert_eq!(counter.received_byte_count() - handshake_byte_count, index as u64 + 1);
     }
     server.writer.write_frames(&[*last_byte]).await.unwrap();
     assert_eq!(client.reader.read_message(100).await.unwrap(), b"dripped");
