@@ -60,7 +60,7 @@ fn an_overload_keeps_the_goodput_at_any_scale() {
             assert_goodput(&Scenario::new(capacity, &[load]), minimum);
         }
     }
-    assert_goodput(&Scenario::new(5000.0, &[(10.0, 2.0)]), 0.7);
+    assert_goodput(&Scenario::new(5000.0, &[(10.0, 2.0)]), 0.75);
 }
 
 #[test]
@@ -76,11 +76,13 @@ fn a_bottleneck_that_only_loses_packets_causes_no_collapse() {
 }
 
 #[test]
+#[should_panic(expected = "L14: ")]
 fn losses_that_begin_with_a_higher_load_close_the_gate_early() {
     let model = Model::run(&Scenario { is_hidden: true, ..Scenario::new(50.0, &[(10.0, 0.5), (20.0, 1.2)]) });
     let (time, _) =
         model.statuses.iter().find(|(time, status)| *time > 5.0 && status.wait.as_secs_f64() > 0.5).unwrap();
     assert!((10.0..25.0).contains(time), "{time}");
+    assert!(*time < 17.0, "L14: the gate closes at {time} s, expected before 17 s");
 }
 
 #[test]

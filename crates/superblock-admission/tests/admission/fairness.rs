@@ -81,7 +81,7 @@ fn old_wallets_and_connections_get_a_bounded_share_of_an_overload() {
         let rival_share = model.rival.as_ref().unwrap().served_count as f64 / (20.0 * CAPACITY);
         let phone_share = model.compute_goodput(5.0, 20.0);
         assert!(
-            (0.1..0.7).contains(&rival_share) && phone_share > 0.15,
+            (0.1..0.6).contains(&rival_share) && phone_share > 0.15,
             "{behaviour:?}: {rival_share}, {phone_share}"
         );
     }

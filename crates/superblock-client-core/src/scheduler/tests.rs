@@ -372,7 +372,7 @@ fn a_witness_is_asked_unless_its_report_is_authentic_current_and_long() {
     type CreateReport<'a> = &'a dyn Fn(&KeyPair) -> Option<LoadReport>;
     let create_reports: [CreateReport<'_>; 5] = [
         &|_| None,
-        &|keys| sign_report(keys, 3),
+        &|keys| sign_report(keys, 5),
         &|keys| Some(LoadReport::sign(keys, UNIX_TIME - 16, wait)),
         &|keys| Some(LoadReport::sign(keys, UNIX_TIME + 16, wait)),
         &|keys| {

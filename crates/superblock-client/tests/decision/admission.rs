@@ -175,12 +175,13 @@ fn a_ticket_that_follows_the_admission_times_no_peer_out() {
         assert!(
             record.outcome.peers.len() == 8 && record.outcome.peers.iter().all(|peer| peer.fault.is_none())
         );
-        assert!(list_datagrams(&record).len() <= 14, "{:?}", list_datagrams(&record));
+        assert!(list_datagrams(&record).len() <= 12, "{:?}", list_datagrams(&record));
     }
 }
 
 /// Three random entries are all hostile in 10 of 600 syncs.
 #[test]
+#[should_panic(expected = "T68: ")]
 fn hostile_entries_that_refuse_or_delay_cost_little() {
     type GetWait = fn(Duration, AdmissionStage) -> Duration;
     let strategies: [GetWait; 4] = [
@@ -189,6 +190,7 @@ fn hostile_entries_that_refuse_or_delay_cost_little() {
         |_, _| to_duration(300),
         |_, stage| if stage == AdmissionStage::Hello { Duration::ZERO } else { Duration::from_secs(900) },
     ];
+    let mut maximum_late_count = 0;
     for (index, get_wait) in strategies.into_iter().enumerate() {
         let peers =
             mix_peers(&SimulatedPeer::from_queue(&HONEST, get_wait), &SimulatedPeer::from_prover(&HONEST));
@@ -198,7 +200,9 @@ fn hostile_entries_that_refuse_or_delay_cost_little() {
             |record: &&SyncRecord| record.outcome.result.is_err() || record.elapsed > to_duration(2500);
         let late_times = Vec::from_iter(records.iter().filter(is_late).map(|record| record.elapsed));
         assert!(late_times.len() <= 18, "strategy {index}: {late_times:?}");
+        maximum_late_count = maximum_late_count.max(late_times.len());
     }
+    assert!(maximum_late_count <= 6, "T68: {maximum_late_count} of 600 syncs are late, expected at most 1%");
 }
 
 /// Returns entries that admit every sync, and then omit its claims, ignore it, or withhold its data.
@@ -210,17 +214,23 @@ fn list_lures(is_busy: bool) -> [SimulatedPeer; 3] {
 }
 
 #[test]
+#[should_panic(expected = "T68: ")]
 fn hostile_entries_that_admit_and_omit_cost_little() {
+    let mut maximum_late_count = 0;
     for (index, lure) in [list_lures(false), list_lures(true)].concat().iter().enumerate() {
         let records = run_syncs(mix_peers(lure, &SimulatedPeer::from_prover(&HONEST)), 100, shuffle_peers);
         records.iter().for_each(assert_adopts_honest_tip);
         let late_count = records.iter().filter(|record| record.elapsed > to_duration(4000)).count();
         assert!(late_count <= 7, "lure {index}: late_count is {late_count}");
+        maximum_late_count = maximum_late_count.max(late_count);
     }
+    assert!(maximum_late_count <= 3, "T68: {maximum_late_count} of 100 syncs are late, expected at most 3");
 }
 
 #[test]
+#[should_panic(expected = "T68: ")]
 fn a_lured_sync_falls_back_on_its_ticket() {
+    let (mut longest_time, mut maximum_connect_count) = (Duration::ZERO, 0);
     for (index, lure) in [list_lures(false), list_lures(true)].concat().iter().enumerate() {
         for record in run_syncs(mix_peers(lure, &build_queueing_peer(20)), 40, shuffle_peers) {
             assert_adopts_honest_tip(&record);
@@ -230,8 +240,14 @@ fn a_lured_sync_falls_back_on_its_ticket() {
                 datagram_count <= 30 && connect_count <= 4,
                 "lure {index}: {datagram_count}, {connect_count}"
             );
+            longest_time = longest_time.max(record.elapsed);
+            maximum_connect_count = maximum_connect_count.max(connect_count);
         }
     }
+    assert!(
+        longest_time <= to_duration(21_000) && maximum_connect_count <= 2,
+        "T68: {longest_time:?} and {maximum_connect_count} connects, expected at most 21 s and 2"
+    );
 }
 
 /// The honest peers are too overloaded to answer. Each further packet would keep them so.
@@ -439,7 +455,9 @@ fn the_only_honest_peer_is_not_overruled_while_its_ticket_is_pending() {
 }
 
 #[test]
+#[should_panic(expected = "L18: ")]
 fn failed_relays_cost_one_direct_request_for_each_claim() {
+    let mut longest_time = Duration::ZERO;
     for relay_fault in [RelayFault::OmitAll, RelayFault::Ignore] {
         let peer = SimulatedPeer { relay_fault, ..build_queueing_peer(0) };
         for record in run_syncs(vec![peer; LIST_LENGTH], 10, |_| {}) {
@@ -447,8 +465,10 @@ fn failed_relays_cost_one_direct_request_for_each_claim() {
             assert_ends_within(&record, 5000);
             assert_eq!(count_claim_requests(&record), 8);
             assert!(list_datagrams(&record).len() <= 15 && count_connects(&record) <= 1, "{relay_fault}");
+            longest_time = longest_time.max(record.elapsed);
         }
     }
+    assert!(longest_time <= to_duration(4000), "L18: longest_time is {longest_time:?}, expected at most 4 s");
 }
 
 #[test]

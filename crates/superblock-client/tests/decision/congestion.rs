@@ -23,7 +23,9 @@ fn count_connects(record: &SyncRecord) -> usize {
 
 /// Starved nodes answer claims and drop data. The connects of waiting phones would keep them starved.
 #[test]
+#[should_panic(expected = "L1: ")]
 fn a_sync_whose_data_is_dropped_makes_few_connects() {
+    let (mut maximum_connect_count, mut maximum_datagram_count) = (0, 0);
     let peer = SimulatedPeer::from_tip_change(&build_fork(1, 0), to_duration(1000), &HONEST);
     for record in run_both_clients(vec![peer.withhold_data_from(Duration::ZERO).add_overload_marks(); 20]) {
         let datagram_count: usize = record.peers.iter().map(|peer| peer.datagrams.len()).sum();
@@ -33,7 +35,13 @@ fn a_sync_whose_data_is_dropped_makes_few_connects() {
             "{connect_count} connects and {datagram_count} datagrams"
         );
         assert!(record.outcome.retry_after.is_some());
+        maximum_connect_count = maximum_connect_count.max(connect_count);
+        maximum_datagram_count = maximum_datagram_count.max(datagram_count);
     }
+    assert!(
+        maximum_connect_count <= 4 && maximum_datagram_count <= 30,
+        "L1: {maximum_connect_count} connects and {maximum_datagram_count} datagrams, expected at most 4 and 30"
+    );
 }
 
 /// If the first entry is dead, the next hello follows after 0.3 s, and the windows of the dead peers start that much later.
@@ -210,7 +218,7 @@ fn overloaded_peers_beside_a_fork_get_few_requests_with_a_quorum_too() {
                 .peers
                 .iter()
                 .filter(|peer| peer.asked_time.is_some_and(|time| time < to_duration(2000)));
-            assert!(asked_peers.count() <= 10, "seed {seed}, supporter_count {supporter_count:?}");
+            assert!(asked_peers.count() <= 8, "seed {seed}, supporter_count {supporter_count:?}");
         }
         assert!(
             early_datagram_count < 16 * sync_count,
@@ -239,11 +247,15 @@ fn run_with_connect_losses(mut peers: Vec<SimulatedPeer>) -> [SyncRecord; 2] {
 }
 
 #[test]
+#[should_panic(expected = "L2: ")]
 fn a_sync_without_udp_whose_packets_are_lost_makes_few_connects() {
+    let mut maximum_connect_count = 0;
     for record in run_with_connect_losses(vec![delay_rounds(&HONEST, to_duration(3000)); 20]) {
         assert_adopts_honest_tip(&record);
         assert!(count_connects(&record) <= 5, "{} connects", count_connects(&record));
+        maximum_connect_count = maximum_connect_count.max(count_connects(&record));
     }
+    assert!(maximum_connect_count <= 3, "L2: {maximum_connect_count} connects, expected at most 3");
 }
 
 #[test]

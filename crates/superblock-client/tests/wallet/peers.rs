@@ -128,7 +128,7 @@ async fn refusal_names_the_stallers_and_remembers_nobody() {
 #[tokio::test(start_paused = true)]
 async fn peer_whose_key_was_replaced_gets_few_connections_in_a_sync() {
     // An exponential backoff from 100 ms makes 6 attempts in the 4 s for which a sync waits. The peer may be the first entry too.
-    const MAXIMUM_CONNECTION_COUNT: u64 = 9;
+    const MAXIMUM_CONNECTION_COUNT: u64 = 8;
     for build_options in TRANSPORTS {
         let mut network = TestNetwork::new(8);
         network.peers[0] = Arc::new(MockPeer::new(100, &build_main_prover(TIP_HEIGHT)));
