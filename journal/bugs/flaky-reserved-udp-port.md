@@ -12,4 +12,7 @@ With 100 reservations, 28 of 10,000 such sockets got one.
 
 **Tests.** `no_ephemeral_socket_on_loopback_gets_a_reserved_port`, `a_reserved_port_admits_a_node_and_no_second_reservation`.
 
+**The same in the node's tests.** Those that restart a peer used an ephemeral port on an address of their own, which a wildcard socket took in 4 of 12 runs beside the command tests. They reserve it now.
+So does `every_request_beyond_the_queue_timeout_is_shed`, which once counted 111 connections too many, probably of nodes that still dialled its ephemeral port.
+
 **Limit.** The race remains on a machine whose `ip_local_port_range` includes those ports.

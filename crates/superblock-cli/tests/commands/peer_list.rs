@@ -526,11 +526,16 @@ fn phones_of_a_load_fetch_a_newer_list_only_with_old_list_share() {
     workspace.write_file("node.toml", "peer_list = \"peers.toml\"\ndrain = true");
     old_process.send_signal(Signal::HUP);
     wait_until("the delisted node is unready", || (fetch_status(old_node)["ready"] == false).then_some(()));
-    for (share, timeout, expected_result) in [(0, "1s", "undecided"), (1, "45s", "verified")] {
-        let flags = format!("--old-list-share {share} --timeout {timeout} --history {share}.jsonl");
+    // The phones of a burst get tickets, and then the new peer's claim from the old one's relay.
+    let cases = [
+        ("--rate 20 --duration 1s --old-list-share 0 --timeout 1s", "undecided"),
+        ("--rate 20 --duration 1s --old-list-share 1 --timeout 45s", "verified"),
+        ("--rate 5000 --duration 10ms --old-list-share 1 --timeout 45s", "verified"),
+    ];
+    for (index, (flags, expected_result)) in cases.into_iter().enumerate() {
         workspace
-            .run_command(&format!("load --network app.toml --rate 20 --duration 1s --seed 1 {flags}"), 0);
-        let history = String::from_utf8(workspace.read_file(&format!("{share}.jsonl"))).unwrap();
+            .run_command(&format!("load --network app.toml --seed 1 {flags} --history {index}.jsonl"), 0);
+        let history = String::from_utf8(workspace.read_file(&format!("{index}.jsonl"))).unwrap();
         let syncs = Vec::from_iter(history.lines().filter(|line| line.starts_with(r#"{"type":"sync""#)));
         assert!(!syncs.is_empty() && syncs.iter().all(|sync| sync.contains(expected_result)), "{history}");
     }

@@ -37,6 +37,8 @@ pub(super) struct SyncTraffic {
     pub attestations: Mutex<Vec<(usize, RecordId)>>,
     /// The value of [`SyncRecord::answers`](superblock_checker::recording::SyncRecord::answers).
     pub answers: Mutex<Vec<AnswerRecord>>,
+    /// The peers that a newer list has added. They have no contact, so their claims are in `answers`.
+    pub added_peers: Mutex<Vec<PeerAddress>>,
 }
 
 impl SyncTraffic {
@@ -48,6 +50,7 @@ impl SyncTraffic {
             replies: Mutex::default(),
             attestations: Mutex::default(),
             answers: Mutex::default(),
+            added_peers: Mutex::default(),
         }
     }
 
@@ -123,11 +126,16 @@ impl SyncTraffic {
     ) {
         let Some(root) = relayed.compute_root(&request.nonce) else { return };
         for (position, signed) in relayed.list_claims() {
-            if let Some(peer) =
-                request.peers.get(position).and_then(|prefix| self.address_book.find_index(prefix))
-                && let Some(claim) = self.authenticate_claim(peer, &root, &signed)
+            let Some(prefix) = request.peers.get(position) else { continue };
+            if let Some(peer) = self.address_book.find_index(prefix) {
+                if let Some(claim) = self.authenticate_claim(peer, &root, &signed) {
+                    self.add_claim(peer, &claim, request_us, time_us);
+                }
+            } else if let Some(peer) =
+                self.added_peers.lock().iter().find(|peer| shorten_key(&peer.key) == *prefix)
+                && let Some(claim) = self.observer.authenticate_claim(peer, &root, &signed)
             {
-                self.add_claim(peer, &claim, request_us, time_us);
+                self.add_answer(peer.key, Some(get_stated_tip(&claim)), time_us);
             }
         }
     }

@@ -47,6 +47,8 @@ impl Platform for ObservedPlatform {
         roles: &Roles,
         budget: TrafficBudget,
     ) -> ObservedSession {
+        let added_peers = peers.iter().filter(|peer| self.traffic.find_index(&peer.key).is_none());
+        self.traffic.added_peers.lock().extend(added_peers.cloned());
         let inner = self.environment.create_session(consensus, peers, roles, budget);
         ObservedSession { inner, traffic: self.traffic.clone() }
     }

@@ -10,7 +10,7 @@ use std::{
 use superblock_chain::{BlockReference, ChainView, Consensus, MemoryChain, Parameters, Transaction};
 use superblock_node::{Node, NodeConfig, peer::submit_chain};
 use superblock_store::{Limits, Store};
-use superblock_testkit::{branch::read_blocks, generator::get_unix_time};
+use superblock_testkit::{branch::read_blocks, generator::get_unix_time, port::ReservedPort};
 use superblock_wire::{NetworkFile, PeerAddress};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -96,6 +96,7 @@ pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) 
 pub struct NodeSetup {
     pub config: NodeConfig,
     _directory: TempDir,
+    reserved_port: Option<ReservedPort>,
 }
 
 pub struct TestNode {
@@ -120,13 +121,23 @@ impl NodeSetup {
         Store::open_with_limits(&directory, consensus, limits).unwrap().commit(0, blocks).unwrap();
         let peers = seeds.iter().copied().cloned().collect();
         let network = NetworkFile { peers, ..NetworkFile::new(consensus.clone()) };
-        Self { config: NodeConfig::new(network, directory.path()), _directory: directory }
+        Self {
+            config: NodeConfig::new(network, directory.path()),
+            _directory: directory,
+            reserved_port: None,
+        }
     }
 
     pub fn find_segment_path(&self, first_height: u64) -> PathBuf {
         let prefix = format!("{first_height:012}-");
         let mut paths = list_files(&self.config.data_directory).into_iter().map(|(path, _)| path);
         paths.find(|path| path.file_name().unwrap().to_string_lossy().starts_with(&prefix)).unwrap()
+    }
+
+    /// Gives the node a port that no other socket gets while it is stopped.
+    pub fn reserve_port(mut self) -> Self {
+        self.config.listen_address = self.reserved_port.insert(ReservedPort::reserve().unwrap()).address();
+        self
     }
 
     pub fn change_config(mut self, change: impl FnOnce(&mut NodeConfig)) -> Self {

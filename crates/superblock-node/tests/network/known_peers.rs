@@ -25,13 +25,9 @@ fn enable_mining(config: &mut NodeConfig) {
     config.peers.minority_timeout = SHORT_TIMEOUT;
 }
 
-/// Starts a peer that keeps its port across a restart, because no other test uses 127.0.36.`host_index`.
-async fn start_peer(chain: &MemoryChain, host_index: u8) -> TestNode {
-    let setup = NodeSetup::new(chain, &[])
-        .change_config(|config| config.listen_address = ([127, 0, 36, host_index], 0).into());
-    let mut peer = setup.start().await;
-    peer.setup.config.listen_address = peer.address().to_socket_address().unwrap();
-    peer
+/// Starts a peer that keeps its port across a restart.
+async fn start_peer(chain: &MemoryChain) -> TestNode {
+    NodeSetup::new(chain, &[]).reserve_port().start().await
 }
 
 async fn assert_keeps_new_blocks(miner: &TestNode) {
@@ -93,8 +89,8 @@ fn create_listed_miner(chain: &MemoryChain, peers: &[&PeerAddress]) -> NodeSetup
 #[tokio::test]
 async fn miner_that_has_lost_its_chain_does_not_vote_for_the_tip_of_a_lagging_peer() {
     let (old_chain, chain) = create_chains();
-    for (host_index, keeps_other_files) in [(6, true), (7, false)] {
-        let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, host_index).await);
+    for keeps_other_files in [true, false] {
+        let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain).await);
         let mut setup = create_listed_miner(&chain, &[old_peer.address(), peer.address()]);
         let (peer_setup, miner_config) = (peer.stop().await, setup.config.miner.take());
         // The node loses its chain as a follower, or its whole disk as a miner.
@@ -118,7 +114,7 @@ async fn miner_that_has_lost_its_chain_does_not_vote_for_the_tip_of_a_lagging_pe
 #[tokio::test]
 async fn miner_in_a_copy_of_its_directory_needs_every_voter() {
     let (old_chain, chain) = create_chains();
-    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 8).await);
+    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain).await);
     let mut setup = create_listed_miner(&old_chain, &[old_peer.address(), peer.address()]);
     let (peer_setup, copy) = (peer.stop().await, tempfile::tempdir().unwrap());
     setup.config.miner = None;
@@ -156,7 +152,7 @@ async fn miner_that_is_installed_again_from_the_history_awaits_the_peer_that_has
 async fn miner_that_knows_no_peer_awaits_the_peers_of_a_ready_follower_that_lags() {
     let (old_chain, chain) = create_chains();
     let lagging_chain = mine_branch(&chain, 101, 0, BLOCK_INTERVAL, "");
-    let (miner, peer) = (start_peer(&old_chain, 9).await, start_peer(&chain, 10).await);
+    let (miner, peer) = (start_peer(&old_chain).await, start_peer(&chain).await);
     let seeds = vec![miner.address().clone(), peer.address().clone()];
     let (miner_setup, peer_setup) = (miner.stop().await, peer.stop().await);
     let other_follower = TestNode::start(&lagging_chain, &[]).await;
@@ -255,7 +251,7 @@ async fn node_returns_to_its_outbound_limit_after_it_has_dialed_many_polled_peer
 #[tokio::test]
 async fn one_dead_listed_node_of_three_stops_only_a_restored_miner() {
     let (old_chain, chain) = create_chains();
-    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 5).await);
+    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain).await);
     let (peer_address, peer_setup) = (peer.address().clone(), peer.stop().await);
     let create_setup =
         |other_peer: &TestNode| create_listed_miner(&old_chain, &[other_peer.address(), &peer_address]);
@@ -277,7 +273,7 @@ async fn one_dead_listed_node_of_three_stops_only_a_restored_miner() {
 #[tokio::test]
 async fn miner_that_reaches_only_an_equally_old_listed_peer_awaits_the_other() {
     let (old_chain, chain) = create_chains();
-    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 2).await);
+    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain).await);
     let setup =
         NodeSetup::new(&old_chain, &[old_peer.address(), peer.address()]).change_config(enable_mining);
     let (peer_setup, miner) = (peer.stop().await, setup.start().await);
@@ -289,7 +285,7 @@ async fn miner_that_reaches_only_an_equally_old_listed_peer_awaits_the_other() {
 #[tokio::test]
 async fn miner_without_seeds_that_reaches_nobody_awaits_an_earlier_peer() {
     let (old_chain, chain) = create_chains();
-    let peer = start_peer(&old_chain, 3).await;
+    let peer = start_peer(&old_chain).await;
     let setup = follow_and_stop(&old_chain, &peer).await.change_config(|config| config.network.peers.clear());
     peer.submit_chain(&chain).await;
     let (peer_setup, miner) = (peer.stop().await, setup.change_config(enable_mining).start().await);
@@ -301,7 +297,7 @@ async fn miner_without_seeds_that_reaches_nobody_awaits_an_earlier_peer() {
 #[tokio::test]
 async fn miner_whose_outbound_peers_are_all_old_downloads_from_a_listed_peer_that_it_has_polled() {
     let (old_chain, chain) = create_chains();
-    let (seed, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain, 4).await);
+    let (seed, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain).await);
     let setup =
         NodeSetup::new(&old_chain, &[seed.address()]).change_config(enable_mining).change_config(|config| {
             config.relayed_peers = vec![peer.address().clone()];
@@ -379,7 +375,7 @@ async fn node_with_an_old_tip_and_all_its_outbound_peers_reaches_a_seed_that_has
     let (old_chain, chain) = create_chains();
     let other_peer =
         NodeSetup::new(&old_chain, &[]).change_config(|config| config.peers.is_discovery_enabled = false);
-    let (seed, other_peer) = (start_peer(&old_chain, 1).await, other_peer.start().await);
+    let (seed, other_peer) = (start_peer(&old_chain).await, other_peer.start().await);
     let (seed_address, setup) = (seed.address().clone(), seed.stop().await);
     let follower = NodeSetup::new(&chain, &[&seed_address]).change_config(|config| {
         config.relayed_peers = vec![other_peer.address().clone()];

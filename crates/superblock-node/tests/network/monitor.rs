@@ -85,9 +85,7 @@ impl Network {
                 config.peers.is_discovery_enabled = false;
                 config.peers.source_ip = Some([127, 0, 0, 1].into());
             });
-            let mut node = setup.start().await;
-            node.setup.config.listen_address = node.address().to_socket_address().unwrap();
-            peers.push(node);
+            peers.push(setup.reserve_port().start().await);
         }
         let network = Self {
             monitors: peers.split_off(4),

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use superblock_net::transport::Connection;
-use superblock_node::server::ServerLimits;
+use superblock_node::server::{ServerLimits, ServerSockets};
 use superblock_responder::respond;
 use superblock_wire::{Request, encode};
 use tokio::{
@@ -113,7 +113,10 @@ async fn a_burst_from_one_address_is_served_completely() {
 
 #[tokio::test]
 async fn every_request_beyond_the_queue_timeout_is_shed() {
-    let fixture = Fixture::start(ServerLimits { handshake_queue_timeout: Duration::ZERO, ..create_limits() });
+    // Other nodes may still dial an ephemeral port, whose connections would count too.
+    let port = superblock_testkit::port::ReservedPort::reserve().unwrap();
+    let limits = ServerLimits { handshake_queue_timeout: Duration::ZERO, ..create_limits() };
+    let fixture = Fixture::start_with_sockets(limits, ServerSockets::bind(port.address()).unwrap());
     let results = join_all((0..400).map(|_| fixture.connect(&Request::Claim))).await;
     assert!(results.iter().all(Result::is_err));
     fixture.wait_for_refusals("overload", 400).await;
