@@ -151,6 +151,21 @@ test("concurrent swaps of two tabs in IndexedDB are atomic", async (context) => 
   assert.equal(Math.max(...lengths), 100);
 });
 
+test("an incompressible state of 2 MiB is loaded and swapped", async (context) => {
+  const page = await (await createProfile(context)).openBlankPage(devnet.networkText);
+  const results = await page.evaluate(async () => {
+    const [storage, outcomes] = [new library.IndexedDbStorage("large"), [] as boolean[]];
+    for (let index = 0; index < 10; index++) {
+      const bytes = Uint8Array.from({ length: 2 << 20 }, () => Math.random() * 256);
+      const isStored = await storage.compareAndSwap(await storage.load(), bytes);
+      const loaded = await storage.load();
+      outcomes.push(isStored && bytes.every((byte, offset) => byte === loaded?.[offset]));
+    }
+    return outcomes;
+  });
+  assert.deepEqual(results, Array(10).fill(true), "W120");
+});
+
 test("a tab that stops during a swap blocks no other, and overwrites no later swap", async (context) => {
   const profile = await createProfile(context);
   const [stopped, active] = [

@@ -6,7 +6,7 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { extname } from "node:path";
-import { chromium } from "playwright-core";
+import { type BrowserContext, chromium } from "playwright-core";
 import type * as superblock from "superblock";
 
 const CONTENT_TYPES: Record<string, string> = {
@@ -33,15 +33,19 @@ export async function startChromium() {
     );
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
-  const browser = await chromium.launch({
+  const launchOptions = {
     executablePath: process.env["CHROMIUM"] ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
     args: ["--disable-gpu", "--disable-quic", "--disable-background-networking"],
-  });
+    viewport: { width: 900, height: 700 },
+  };
+  const contexts: BrowserContext[] = [];
   const baseURL = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
   return {
     /** Returns a profile with an empty IndexedDB. Its pages are tabs that share it. */
     async createProfile() {
-      const context = await browser.newContext({ baseURL, viewport: { width: 900, height: 700 } });
+      // The empty path gives a temporary directory. An incognito profile would have another storage engine.
+      const context = await chromium.launchPersistentContext("", { ...launchOptions, baseURL });
+      contexts.push(context);
       return {
         context,
         async openExample(networkText: string) {
@@ -69,7 +73,7 @@ export async function startChromium() {
       };
     },
     async stop() {
-      await browser.close();
+      await Promise.all(contexts.map((context) => context.close()));
       server.close();
     },
   };

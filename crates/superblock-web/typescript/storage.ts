@@ -46,6 +46,13 @@ function hasBytes(value: unknown, expected: Uint8Array | undefined): boolean {
   return value.length === expected.length && value.every((byte, index) => byte === expected[index]);
 }
 
+function waitForResult<Result>(request: IDBRequest<Result>): Promise<Result> {
+  return new Promise((resolve, reject) => {
+    request.addEventListener("success", () => resolve(request.result));
+    request.addEventListener("error", () => reject(request.error));
+  });
+}
+
 /** The item `name` of `localStorage`. A worker has none, and a page can be denied it: the index is then missing. */
 function createLocalIndex(name: string): SendIndexStorage {
   let hasRequestedPersistence = false;
@@ -94,7 +101,7 @@ export class IndexedDbStorage implements StateStorage {
   }
 
   async backUpCorruption(bytes: Uint8Array): Promise<void> {
-    await this.#runTransaction("readwrite", (store) => store.put(bytes, `${this.#key}.corrupt`));
+    await this.#runTransaction("readwrite", (store) => waitForResult(store.put(bytes, `${this.#key}.corrupt`)));
   }
 
   /**
@@ -122,11 +129,11 @@ export class IndexedDbStorage implements StateStorage {
       } else {
         queueWrite(store);
       }
-      return read;
+      return waitForResult(read);
     };
     let replacedBytes: unknown;
     try {
-      replacedBytes = (await this.#runTransaction("readwrite", startWrite, !comparesInWrite)).result;
+      replacedBytes = await this.#runTransaction("readwrite", startWrite, !comparesInWrite);
     } catch (error) {
       if ((await this.#readRecord()).history.swapCount === history.swapCount) {
         throw error;
@@ -155,38 +162,35 @@ export class IndexedDbStorage implements StateStorage {
   }
 
   async #readRecord(): Promise<{ bytes: Uint8Array | undefined; history: SwapHistory }> {
-    const [bytes, history] = await this.#runTransaction(
-      "readonly",
-      (store) => [store.get(this.#key), store.get([this.#key])] as const,
+    const [bytes, history] = await this.#runTransaction("readonly", (store) =>
+      Promise.all([waitForResult(store.get(this.#key)), waitForResult(store.get([this.#key]))]),
     );
-    return { bytes: bytes.result, history: history.result ?? { swapCount: 0, uncountedSwapTime: -Infinity } };
+    return { bytes, history: history ?? { swapCount: 0, uncountedSwapTime: -Infinity } };
   }
 
   /**
-   * Resolves after the commit. No connection stays open, so none blocks a deletion or outlives the site's data.
+   * Resolves after the commit, with the result of `start`. Chromium can deliver a value of over 64 KiB after the commit.
+   * No connection stays open, so none blocks a deletion or outlives the site's data.
    * `commitsAtOnce` requires that `start` queues all requests. An automatic commit waits for this tab's event loop.
    */
-  #runTransaction<Requests>(
+  async #runTransaction<Result>(
     mode: IDBTransactionMode,
-    start: (store: IDBObjectStore) => Requests,
+    start: (store: IDBObjectStore) => Promise<Result>,
     commitsAtOnce = true,
-  ): Promise<Requests> {
-    const opening = new Promise<IDBDatabase>((resolve, reject) => {
-      const request = indexedDB.open(DATABASE_NAME, 1);
-      request.addEventListener("upgradeneeded", () => request.result.createObjectStore(STORE_NAME));
-      request.addEventListener("success", () => resolve(request.result));
-      request.addEventListener("error", () => reject(request.error));
-    });
-    return opening.then((database) =>
-      new Promise<Requests>((resolve, reject) => {
-        const transaction = database.transaction(STORE_NAME, mode, { durability: "strict" });
-        const requests = start(transaction.objectStore(STORE_NAME));
-        transaction.addEventListener("complete", () => resolve(requests));
-        transaction.addEventListener("abort", () => reject(transaction.error));
-        if (commitsAtOnce) {
-          transaction.commit();
-        }
-      }).finally(() => database.close()),
-    );
+  ): Promise<Result> {
+    const opening = indexedDB.open(DATABASE_NAME, 1);
+    opening.addEventListener("upgradeneeded", () => opening.result.createObjectStore(STORE_NAME));
+    const database = await waitForResult(opening);
+    return new Promise<Result>((resolve, reject) => {
+      const transaction = database.transaction(STORE_NAME, mode, { durability: "strict" });
+      const result = start(transaction.objectStore(STORE_NAME));
+      // A failed request is reported only once the transaction has ended.
+      result.catch(() => {});
+      transaction.addEventListener("complete", () => resolve(result));
+      transaction.addEventListener("abort", () => reject(transaction.error));
+      if (commitsAtOnce) {
+        transaction.commit();
+      }
+    }).finally(() => database.close());
   }
 }
