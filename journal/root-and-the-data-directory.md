@@ -27,5 +27,7 @@ between the phases, so the commands raise their soft limit of descriptors. The c
 ## Costs and limits
 
 A node that runs as root in a directory of another user cannot be backed up until the directory is root's. On macOS the commands must run as the owner.
-The path that the operator gives is trusted up to its last component: a directory of root's below one of the service user's is not protected, nor is a shared directory of root's while
-it has no entry of another user.
+The [whole path is examined](bugs/o53-parent-owner-redirects-root.md), but a shared directory of root's is not protected while it has no entry of another user.
+Whoever controls the path of a backup can make it lead to another backup of root's.
+
+Root without `CAP_SETUID` is refused (O52). Landlock would confine it to the directory without any capability, and was not built: it permits a planted hard link, and binds only one thread, while the verification uses a shared pool.

@@ -2,6 +2,9 @@
 //!
 //! The owner can replace any entry at any time, with a link for example, so no check of a path holds until its use.
 //! Root therefore uses the directory only with the owner's credentials, which the kernel checks at each operation.
+//! If any other user can make its path lead elsewhere, root uses the open directory instead.
+
+mod resolution;
 
 use std::{
     fs::{self, File},
@@ -17,11 +20,12 @@ use nix::unistd::{Gid, Uid, User, getegid, geteuid, setegid, seteuid};
 #[cfg(not(target_vendor = "apple"))]
 use nix::unistd::{getgrouplist, getgroups, setgroups};
 
+use self::resolution::ResolvedPath;
 #[cfg(target_vendor = "apple")]
 use self::unsupported::{getgrouplist, getgroups, setgroups};
 use crate::{
     commands::DEFAULT_KEY_FILE_NAME,
-    file_copies::{describe_failure, open_directory, open_entry},
+    file_copies::{describe_failure, open_entry},
 };
 
 /// `nix` has no supplementary groups on this system, so a command must run as the directory's owner.
@@ -69,41 +73,57 @@ impl Credentials {
     }
 }
 
-/// Returns the user who controls the entries of the directory at `path`, which has `metadata`.
-fn find_controlling_user(path: &Path, metadata: &fs::Metadata) -> anyhow::Result<u32> {
-    let mut uids = vec![metadata.uid()];
-    // The user can also own a link to a directory of root's.
-    uids.extend(Path::new(path.components().as_path()).symlink_metadata().map(|link| link.uid()));
-    // A container's volume can belong to root, and be writable for the node's group.
-    if metadata.uid() == 0 && metadata.mode() & 0o022 != 0 {
-        let entries = fs::read_dir(path).with_context(describe_failure("list", path))?;
-        uids.extend(entries.flatten().flat_map(|entry| entry.metadata()).map(|entry| entry.uid()));
-    }
-    Ok(uids.into_iter().find(|uid| *uid != 0).unwrap_or(0))
+fn format_descriptor_path(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
 /// A data directory or a backup.
 pub struct OwnedDirectory {
     path: PathBuf,
-    /// The owner and the open directory, if root runs the command and another user is the owner.
-    owner: Option<(Credentials, File)>,
+    /// Set if root runs the command.
+    resolved: Option<ResolvedPath>,
+    /// Set if root runs the command and another user controls the directory.
+    owner: Option<Credentials>,
 }
 
 impl OwnedDirectory {
-    /// A missing directory has no owner.
+    /// For root it fails if the directory is missing, because any user might then create it.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let mut directory = Self { path: path.to_owned(), owner: None };
-        if geteuid().is_root() && path.is_dir() {
-            let file = open_directory(path)?;
-            let metadata = file.metadata().with_context(describe_failure("examine", path))?;
-            let uid = find_controlling_user(path, &metadata)?;
-            if uid != 0 {
-                let credentials = Credentials::look_up_user(uid, metadata.gid())
-                    .with_context(describe_failure("list the groups of the owner of", path))?;
-                directory.owner = Some((credentials, file));
-            }
+        let mut directory = Self::open_without_entries(path)?;
+        // A container's volume can belong to root, and be writable for the node's group.
+        if let (Some(resolved), None) = (&directory.resolved, &directory.owner)
+            && resolved.directory.metadata()?.mode() & 0o022 != 0
+        {
+            let entries =
+                fs::read_dir(directory.select_path()).with_context(describe_failure("list", path))?;
+            let uids = entries.flatten().flat_map(|entry| entry.metadata()).map(|entry| entry.uid());
+            directory.set_owner(uids)?;
         }
         Ok(directory)
+    }
+
+    /// The owner is the directory's, or else that of a link on the way to it.
+    fn open_without_entries(path: &Path) -> anyhow::Result<Self> {
+        let mut directory = Self { path: path.to_owned(), resolved: None, owner: None };
+        if geteuid().is_root() {
+            let resolved = ResolvedPath::open(path)
+                .with_context(|| format!("{} is not a data directory", path.display()))?;
+            let uids = [&[resolved.directory.metadata()?.uid()], &resolved.link_uids[..]].concat();
+            directory.resolved = Some(resolved);
+            directory.set_owner(uids)?;
+        }
+        Ok(directory)
+    }
+
+    /// Selects the first of `uids` that is not root.
+    fn set_owner(&mut self, uids: impl IntoIterator<Item = u32>) -> anyhow::Result<()> {
+        if let Some((uid, resolved)) = uids.into_iter().find(|uid| *uid != 0).zip(self.resolved.as_ref()) {
+            let credentials = Credentials::look_up_user(uid, resolved.directory.metadata()?.gid());
+            self.owner = Some(
+                credentials.with_context(describe_failure("list the groups of the owner of", &self.path))?,
+            );
+        }
+        Ok(())
     }
 
     /// Like [`Self::open`], for a command that copies no link and reads no path that a file names. A backup that root has written
@@ -118,15 +138,23 @@ impl OwnedDirectory {
                 && (key.nlink() == 1 || has_protected_links)
                 && key.mode() & 0o077 == 0
         };
-        match path.join(DEFAULT_KEY_FILE_NAME).symlink_metadata().is_ok_and(is_private_to_root) {
-            true => Ok(Self { path: path.to_owned(), owner: None }),
-            false => Self::open(path),
-        }
+        let mut directory = Self::open(path)?;
+        let owner = directory.owner.take();
+        let key = directory.select_path().join(DEFAULT_KEY_FILE_NAME).symlink_metadata();
+        Ok(Self { owner: owner.filter(|_| !key.is_ok_and(is_private_to_root)), ..directory })
     }
 
-    /// Like [`Self::open`], but creates a missing directory, and fails unless its owner will own the new files.
+    /// Like [`Self::open`], but fails unless the directory's owner will own the new files. The owner of the parent of a
+    /// missing directory creates it.
     pub fn open_for_writing(path: &Path) -> anyhow::Result<Self> {
-        fs::create_dir_all(path).with_context(describe_failure("create", path))?;
+        let ancestor = path.ancestors().find(|ancestor| ancestor.is_dir()).unwrap_or(Path::new(""));
+        if ancestor != path {
+            let create_rest =
+                |parent: &Path| Ok(fs::create_dir_all(parent.join(path.strip_prefix(ancestor)?))?);
+            let result =
+                Self::open_without_entries(&Path::new(".").join(ancestor))?.run_as_owner(create_rest);
+            result.with_context(describe_failure("create", path))?;
+        }
         let uid = fs::metadata(path).with_context(describe_failure("examine", path))?.uid();
         ensure!(
             geteuid().is_root() || [0, geteuid().as_raw()].contains(&uid),
@@ -136,28 +164,41 @@ impl OwnedDirectory {
         Self::open(path)
     }
 
+    /// Returns a path of the directory that only root and the owner can redirect, and that the process can follow now.
+    fn select_path(&self) -> PathBuf {
+        let Some(resolved) = &self.resolved else { return self.path.clone() };
+        let (descriptor_path, owner_uid) = (
+            format_descriptor_path(&resolved.directory),
+            self.owner.as_ref().map_or(0, |owner| owner.uid.as_raw()),
+        );
+        let is_shared = resolved.writer_uids.iter().any(|uid| ![0, owner_uid].contains(uid));
+        // A parent, such as that of Docker's volumes, can be closed to the owner.
+        let is_hidden = !self.path.is_dir() && descriptor_path.is_dir();
+        if is_shared || is_hidden { descriptor_path } else { self.path.clone() }
+    }
+
     /// Calls `job` with a path of the directory, while the whole process has only the owner's permissions. Calls can nest.
     pub fn run_as_owner<T>(&self, job: impl FnOnce(&Path) -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let Some((owner, file)) = &self.owner else { return job(&self.path) };
+        let run_job = || match self.select_path() {
+            path if path == self.path => job(&path),
+            path => job(&path).with_context(|| format!("with {} as {}", self.path.display(), path.display())),
+        };
+        let Some(owner) = &self.owner else { return run_job() };
         let describe_owner = || format!("the user {}, who owns {}", owner.uid, self.path.display());
         let previous = Credentials { uid: geteuid(), gid: getegid(), groups: getgroups()? };
         let result = owner.apply_to_process().with_context(|| {
             format!("cannot act as {}; run as that user, or with CAP_SETUID and CAP_SETGID", describe_owner())
         });
-        let result = result.and_then(|()| {
-            // A parent, such as that of Docker's volumes, can be closed to the owner.
-            let descriptor_path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
-            let is_hidden = !self.path.is_dir() && descriptor_path.is_dir();
-            job(if is_hidden { &descriptor_path } else { &self.path })
-                .with_context(|| format!("as {}", describe_owner()))
-        });
+        let result = result.and_then(|()| run_job().with_context(|| format!("as {}", describe_owner())));
         let restoration = previous.apply_to_process().context("cannot regain the permissions of root");
         result.and_then(|value| restoration.map(|()| value))
     }
 
     /// Returns whether `path` passes through this directory, or another directory or a link of its owner's.
     pub fn can_owner_redirect(&self, path: &Path) -> bool {
-        let Some((owner, directory)) = &self.owner else { return false };
+        let (Some(owner), Some(ResolvedPath { directory, .. })) = (&self.owner, &self.resolved) else {
+            return false;
+        };
         let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
         let is_owned = |path: &Path| {
             path.symlink_metadata().is_ok_and(|entry| {
@@ -178,13 +219,13 @@ impl OwnedDirectory {
 
     /// Makes the owner own `file`.
     pub fn give_file(&self, file: &File) -> std::io::Result<()> {
-        let Some((owner, _)) = &self.owner else { return Ok(()) };
+        let Some(owner) = &self.owner else { return Ok(()) };
         fchown(file, Some(owner.uid.as_raw()), Some(owner.gid.as_raw()))
     }
 
     /// Gives the entry `name` to the owner, if it is an empty file without another name.
     pub fn give_empty_file(&self, name: &str) {
-        let Some((_, directory)) = &self.owner else { return };
+        let (Some(_), Some(ResolvedPath { directory, .. })) = (&self.owner, &self.resolved) else { return };
         if let Ok(file) = self.run_as_owner(|_| Ok(open_entry(directory, name)?))
             && file.metadata().is_ok_and(|metadata| metadata.len() == 0 && metadata.nlink() == 1)
         {

@@ -52,7 +52,7 @@ pub struct Arguments {
     /// The output of `superblock backup`, or a backup of an earlier release.
     #[arg(long, value_name = "DIRECTORY")]
     backup_directory: PathBuf,
-    /// The node's data directory. It is created if it is missing, and its owner gets the files.
+    /// The node's data directory. If it is missing, its parent's owner creates it. Its owner gets the files.
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: PathBuf,
     /// The node's key_file setting. The key is written there too, unless the file exists and has it.

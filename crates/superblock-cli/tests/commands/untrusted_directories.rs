@@ -174,6 +174,71 @@ fn root_writes_only_what_the_owner_and_group_of_the_directory_can() {
     }
 }
 
+/// The command waits for its --key-file, a FIFO, after it has examined the data directory.
+#[test]
+#[ignore = "needs root"]
+fn the_owner_and_group_of_a_parent_cannot_swap_a_directory_that_root_has_examined() {
+    for has_first_directory in [false, true] {
+        let workspace = create_workspace();
+        set_mode(&workspace.get_path(""), 0o755);
+        fs::create_dir(workspace.get_path("home")).unwrap();
+        fs::hard_link(workspace.get_path("secret/publisher.key"), workspace.get_path("secret/link.key"))
+            .unwrap();
+        give_to_service_user(&workspace, "data");
+        give_to_service_user(&workspace, "home");
+        fs::rename(workspace.get_path("secret/link.key"), workspace.get_path("data/node.notes")).unwrap();
+        if has_first_directory {
+            fs::create_dir(workspace.get_path("home/data")).unwrap();
+        }
+        let (key, pipe_path) = (workspace.read_file("data/node.key"), workspace.get_path("pipe"));
+        assert!(Command::new("mkfifo").arg(&pipe_path).status().unwrap().success());
+        let mut command = workspace
+            .build_command("backup --data-directory home/data --output-directory backup --key-file pipe");
+        let mut process = Process::spawn(command.stdout(Stdio::null()).stderr(Stdio::null()));
+        let [source, destination] = ["data", "home/data"].map(|name| workspace.get_path(name));
+        // It remains blocked if the command fails before it opens the FIFO.
+        std::thread::spawn(move || {
+            let mut pipe = fs::File::options().write(true).open(pipe_path).unwrap();
+            fs::rename(source, destination).unwrap();
+            std::io::Write::write_all(&mut pipe, &key).unwrap();
+        });
+        assert_eq!(process.wait_for_exit().code(), Some(1), "has_first_directory {has_first_directory}");
+        assert!(!workspace.get_path("backup/node.notes").exists());
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_restore_below_a_parent_with_another_owner_and_group_follows_none_of_its_links_as_root() {
+    let workspace = create_workspace();
+    set_mode(&workspace.get_path(""), 0o755);
+    workspace.run_command(BACKUP_COMMAND, 0);
+    fs::create_dir_all(workspace.get_path("secret/existing")).unwrap();
+    fs::create_dir(workspace.get_path("home")).unwrap();
+    symlink("../secret", workspace.get_path("home/var")).unwrap();
+    give_to_service_user(&workspace, "home");
+    symlink("home/var", workspace.get_path("alias")).unwrap();
+    let restore_to = |name: &str, expected_status| {
+        workspace.run_command(
+            &format!("restore --backup-directory backup --data-directory {name}"),
+            expected_status,
+        );
+    };
+    for name in ["home/var/new", "home/var/existing", "alias/existing"] {
+        restore_to(name, 1);
+        assert!(!workspace.get_path("secret/new").exists(), "{name}");
+        assert_eq!(fs::read_dir(workspace.get_path("secret/existing")).unwrap().count(), 0, "{name}");
+    }
+    fs::create_dir(workspace.get_path("home/roots")).unwrap();
+    for (name, expected_id) in [("home/roots", 0), ("home/new/data", SERVICE_ID)] {
+        restore_to(name, 0);
+        assert_eq!(get_owner(&workspace, format!("{name}/chain.log")), (expected_id, expected_id));
+        workspace.run_command(&format!("verify-store --data-directory {name}"), 0);
+        workspace
+            .run_command(&format!("backup --data-directory {name} --output-directory copy-{expected_id}"), 0);
+    }
+}
+
 #[test]
 #[ignore = "needs root"]
 fn restored_files_get_the_owner_and_group_of_a_directory_below_a_private_one() {
