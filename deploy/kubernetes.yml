@@ -17,8 +17,15 @@ spec:
       labels: { app: superblock-entry }
     spec:
       automountServiceAccountToken: false
-      # After SIGTERM, an entry finishes its syncs for at most 20 s.
-      terminationGracePeriodSeconds: 30
+      # The preStop hook takes 20 s, and an entry exits within 30 s of SIGTERM.
+      terminationGracePeriodSeconds: 55
+      # The balancer selects a host, and a ticket is valid only at one pod. A rollout needs one spare host.
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: { app: superblock-entry }
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001
@@ -41,21 +48,25 @@ spec:
             - { name: tcp, containerPort: 7400, protocol: TCP }
             - { name: udp, containerPort: 7400, protocol: UDP }
             - { name: public-http, containerPort: 7402 }
-          # The node listens only once it has opened its chain.
+          # The node listens only once it has opened its chain. The probes use the API, because an overload drops public requests.
           startupProbe:
-            httpGet: { path: /live, port: public-http }
+            exec: { command: [bash, -c, &probe 'exec 3<>/dev/tcp/127.0.0.1/7401 && printf "GET $0 HTTP/1.0\r\n\r\n" >&3 && read -r _ status _ <&3 && test "$status" = 200', /live] }
             periodSeconds: 2
             failureThreshold: 150
           # A restart cures neither a catch-up nor an overload, so this does not use /health.
           livenessProbe:
-            httpGet: { path: /live, port: public-http }
+            exec: { command: [bash, -c, *probe, /live] }
             periodSeconds: 10
             timeoutSeconds: 10
             failureThreshold: 6
           readinessProbe:
-            httpGet: { path: /health, port: public-http }
+            exec: { command: [bash, -c, *probe, /health] }
             periodSeconds: 2
             timeoutSeconds: 5
+          # The pod serves until the balancer's health check has removed its host.
+          lifecycle:
+            preStop:
+              exec: { command: [sleep, "20"] }
           # A CPU limit would pause the node in each period of an overload, so the thread count takes its place.
           env:
             - { name: TOKIO_WORKER_THREADS, value: "2" }
@@ -75,7 +86,8 @@ spec:
         - name: data
           emptyDir: {}
 ---
-# The entry's name leads here. A ticket is valid for one wallet's IP address at one machine, so both must be preserved.
+# The entry's name leads here. A ticket is valid for one wallet's IP address at one machine, so the balancer must preserve that address,
+# and select a host by it alone, for both protocols. Set that with your provider's annotations. Some forward only the first protocol.
 apiVersion: v1
 kind: Service
 metadata:
@@ -83,11 +95,10 @@ metadata:
 spec:
   type: LoadBalancer
   externalTrafficPolicy: Local
-  sessionAffinity: ClientIP
   selector: { app: superblock-entry }
   ports:
-    - { name: tcp, port: 7400, protocol: TCP }
     - { name: udp, port: 7400, protocol: UDP }
+    - { name: tcp, port: 7400, protocol: TCP }
 ---
 # The backend of an Ingress that ends TLS for a wss:// address. It should select a pod by the wallet's address.
 apiVersion: v1

@@ -10,7 +10,7 @@ use crate::{NodeHandle, peer_list::Role, server::ServerMetrics};
 /// An entry stops after this time without a wallet's request. It exceeds a relay's delay and a phone's round trip.
 const QUIET_DURATION: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Wallets without UDP keep arriving while a name or a load balancer leads to the machine. Kubernetes kills it after 30 s.
+/// Wallets without UDP keep arriving while a name or a load balancer leads to the machine.
 pub const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Returns at once unless `key` is an entry's. A wallet needs a drawn peer's claim, so only a quick restart helps there.

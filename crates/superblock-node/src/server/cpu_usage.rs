@@ -1,12 +1,17 @@
 //! The usage of the processor time that the server can have. Only Linux reports it.
 
+mod cgroup;
+
 use std::{
     fs::File,
     os::unix::fs::FileExt,
+    path::Path,
     time::{Duration, Instant},
 };
 
 use tokio::runtime::RuntimeMetrics;
+
+use self::cgroup::CgroupReader;
 
 /// The kernel counts idle time in hundredths of a second.
 const TICKS_PER_SECOND: f64 = 100.0;
@@ -15,6 +20,8 @@ const LINE_BYTES: usize = 128;
 
 pub(super) enum UsageReader {
     Cores(CoreReader),
+    /// The quota ends before the threads or the cores are busy.
+    Cgroup(CgroupReader),
     /// With fewer threads than cores, the other cores' idle time is not the server's, and neither is their load.
     Threads {
         metrics: RuntimeMetrics,
@@ -32,7 +39,15 @@ fn sum_busy_times(metrics: &RuntimeMetrics) -> (Duration, Instant) {
 impl UsageReader {
     /// `metrics` are those of the server's runtime.
     pub fn open(metrics: RuntimeMetrics) -> Option<Self> {
-        Self::open_for_cores(metrics, list_cores()?)
+        Self::open_for_host(metrics, list_cores()?, Path::new("/"))
+    }
+
+    fn open_for_host(metrics: RuntimeMetrics, core_indexes: Vec<usize>, root: &Path) -> Option<Self> {
+        let is_limit = |reader: &CgroupReader| {
+            reader.core_count <= metrics.num_workers() as f64 && reader.core_count < core_indexes.len() as f64
+        };
+        let reader = CgroupReader::open(root).filter(is_limit);
+        reader.map(Self::Cgroup).or_else(|| Self::open_for_cores(metrics, core_indexes))
     }
 
     fn open_for_cores(metrics: RuntimeMetrics, core_indexes: Vec<usize>) -> Option<Self> {
@@ -46,6 +61,7 @@ impl UsageReader {
     pub fn read_usage(&mut self) -> Option<f64> {
         match self {
             Self::Cores(reader) => reader.read_usage(),
+            Self::Cgroup(reader) => reader.read_usage(Instant::now()),
             Self::Threads { metrics, last_reading } => {
                 let (busy_time, time) = std::mem::replace(last_reading, sum_busy_times(metrics));
                 let total_time = (last_reading.1 - time) * metrics.num_workers() as u32;
@@ -128,6 +144,49 @@ mod tests {
     #[test]
     fn the_kernel_reports_a_usage() {
         assert!(CoreReader::open(list_cores().unwrap()).unwrap().read_usage().unwrap() <= 1.0);
+    }
+
+    #[test]
+    fn usage_is_relative_to_the_lowest_quota_of_a_cgroup_on_a_host_with_many_cores() {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).build().unwrap();
+        let second_version = [
+            ("proc/self/cgroup", "0::/pod/node\n"),
+            ("sys/fs/cgroup/cpu.max", "150000 100000\n"),
+            ("sys/fs/cgroup/cpu.stat", "usage_usec 0\n"),
+            ("sys/fs/cgroup/pod/node/cpu.max", "max 100000\n"),
+            ("sys/fs/cgroup/pod/cpu.max", "QUOTA 100000\n"),
+            ("sys/fs/cgroup/pod/cpu.stat", "usage_usec TIME\nuser_usec 7\n"),
+        ];
+        // Without a cgroup namespace, a container has its own cgroup as the mount's root.
+        let first_version = [
+            ("proc/self/cgroup", "5:cpuset:/\n4:cpu,cpuacct:/docker/node\n0::/\n"),
+            ("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "QUOTA\n"),
+            ("sys/fs/cgroup/cpu/cpu.cfs_period_us", "100000\n"),
+            ("sys/fs/cgroup/cpu/cpuacct.usage", "TIME000\n"),
+        ];
+        for (files, ineffective_quota) in
+            [(&second_version[..], "max"), (&first_version, "-1"), (&first_version, "300000")]
+        {
+            let root = tempfile::tempdir().unwrap();
+            let write_files = |quota: &str, time_us: &str| {
+                for (name, text) in files {
+                    let path = root.path().join(name);
+                    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+                    std::fs::write(path, text.replace("QUOTA", quota).replace("TIME", time_us)).unwrap();
+                }
+            };
+            let open_reader =
+                || UsageReader::open_for_host(runtime.metrics(), (0..64).collect(), root.path());
+            write_files("50000", "1000000");
+            let Some(UsageReader::Cgroup(mut reader)) = open_reader() else { panic!("{files:?}") };
+            let start_time = Instant::now();
+            reader.read_usage(start_time);
+            write_files("50000", "1400000");
+            assert_eq!(reader.read_usage(start_time + Duration::from_secs(1)), Some(0.8));
+            write_files(ineffective_quota, "0");
+            std::fs::remove_file(root.path().join("sys/fs/cgroup/cpu.max")).ok();
+            assert!(matches!(open_reader(), Some(UsageReader::Threads { .. })), "{ineffective_quota}");
+        }
     }
 
     #[test]
