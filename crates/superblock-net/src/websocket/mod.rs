@@ -21,6 +21,7 @@ use tokio_tungstenite::{
 };
 
 use self::allowance::{LimitedReader, ReadAllowance};
+pub use self::tls::find_certificate_defect;
 
 /// A byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -65,7 +66,8 @@ pub async fn connect_websocket(stream: Box<dyn Stream>, entry: &EntryAddress) ->
     let create_error =
         |cause: &dyn std::error::Error| io::Error::other(format!("cannot open {url}: {cause}"));
     if entry.websocket.as_ref().is_some_and(|target| target.uses_tls) {
-        stream = tls::connect_tls(stream, &entry.node.host).await.map_err(|cause| create_error(&cause))?;
+        stream =
+            Box::new(tls::connect_tls(stream, &entry.node.host).await.map_err(|cause| create_error(&cause))?);
     }
     let config = Some(build_config(MAXIMUM_WEBSOCKET_MESSAGE_BYTES));
     let (socket, _) =

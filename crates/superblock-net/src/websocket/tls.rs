@@ -4,21 +4,25 @@
 use std::{
     io,
     sync::{Arc, LazyLock},
+    time::Duration,
 };
 
 use superblock_wire::Host;
 use tokio_rustls::{
     TlsConnector,
+    client::TlsStream,
     rustls::{
-        ClientConfig, DigitallySignedStruct, Error, SignatureScheme,
+        CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
         client::{
             Resumption,
             danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+            verify_server_cert_signed_by_trust_anchor, verify_server_name,
         },
         crypto::{
             CryptoProvider, GetRandomFailed, KeyProvider, SecureRandom, WebPkiSupportedAlgorithms, ring,
         },
         pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime},
+        server::ParsedCertificate,
         sign::SigningKey,
     },
 };
@@ -109,10 +113,43 @@ static CONFIG: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| {
     config.into()
 });
 
-pub(super) async fn connect_tls(stream: Box<dyn Stream>, host: &Host) -> io::Result<Box<dyn Stream>> {
-    let name = match host {
-        Host::Ip(address) => ServerName::from(*address),
-        Host::Name(name) => ServerName::try_from(name.to_string()).map_err(io::Error::other)?,
+fn build_server_name(host: &Host) -> io::Result<ServerName<'static>> {
+    match host {
+        Host::Ip(address) => Ok(ServerName::from(*address)),
+        Host::Name(name) => ServerName::try_from(name.to_string()).map_err(io::Error::other),
+    }
+}
+
+pub(super) async fn connect_tls(
+    stream: Box<dyn Stream>,
+    host: &Host,
+) -> io::Result<TlsStream<Box<dyn Stream>>> {
+    TlsConnector::from(CONFIG.clone()).connect(build_server_name(host)?, stream).await
+}
+
+/// Returns why a browser rejects the certificate on `stream`, a connection to `host`, at the Unix time `now`. Only its
+/// dates and names are checked, because its issuer would need the browser's root certificates.
+pub async fn find_certificate_defect(
+    stream: Box<dyn Stream>,
+    host: &Host,
+    now: Duration,
+) -> io::Result<Option<&'static str>> {
+    let stream = connect_tls(stream, host).await?;
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let Some(Ok(certificate)) = certificate.map(ParsedCertificate::try_from) else {
+        return Ok(Some("its certificate is malformed"));
     };
-    Ok(Box::new(TlsConnector::from(CONFIG.clone()).connect(name, stream).await?))
+    // The dates are checked before the search for an issuer, which always fails.
+    let (roots, now) = (RootCertStore::empty(), UnixTime::since_unix_epoch(now));
+    Ok(match verify_server_cert_signed_by_trust_anchor(&certificate, &roots, &[], now, &[]) {
+        Err(Error::InvalidCertificate(CertificateError::ExpiredContext { .. })) => {
+            Some("its certificate has expired")
+        }
+        Err(Error::InvalidCertificate(CertificateError::NotValidYetContext { .. })) => {
+            Some("its certificate is not valid yet")
+        }
+        _ => verify_server_name(&certificate, &build_server_name(host)?)
+            .err()
+            .map(|_| "its certificate is for another name"),
+    })
 }

@@ -36,7 +36,7 @@ use tokio::net::{TcpListener, TcpStream};
 pub(crate) use self::api::describe_readiness;
 use self::{
     error::ApiError,
-    status_page::{EntryProbes, TrafficHistory},
+    status_page::{PageProbes, TrafficHistory},
 };
 use crate::{
     NodeHandle,
@@ -60,7 +60,7 @@ struct HttpState {
     server_metrics: ServerMetrics,
     start_time: Instant,
     traffic: TrafficHistory,
-    entry_probes: EntryProbes,
+    probes: PageProbes,
     registry: Registry,
 }
 
@@ -73,7 +73,7 @@ pub async fn run(listener: TcpListener, node: NodeHandle, server_metrics: Server
         server_metrics,
         start_time: Instant::now(),
         traffic,
-        entry_probes: EntryProbes::default(),
+        probes: PageProbes::default(),
         registry,
     });
     let router = Router::new()

@@ -243,3 +243,10 @@ pub async fn read_messages(
     }
     Ok(messages)
 }
+
+pub async fn forward_connections(listener: &tokio::net::TcpListener, address: SocketAddr) {
+    while let Ok((mut stream, _)) = listener.accept().await {
+        let mut upstream = TcpStream::connect(address).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut upstream).await });
+    }
+}

@@ -1,7 +1,7 @@
 //! What the status page says of listed peers and monitors. Most tests need Chromium, like those of `browser`.
 
 use superblock_node::server::ServerLimits;
-use superblock_wire::{NetworkFile, Roles};
+use superblock_wire::{NetworkFile, PeerAddress, Roles};
 
 use crate::{browser::*, fixture::*, webdriver::Browser};
 
@@ -108,4 +108,47 @@ async fn a_page_warns_of_each_transport_whose_entries_are_all_down() {
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_first_view_is_not_healthy_while_the_only_entry_is_dead_or_hung() {
+    let (entry, port) =
+        (Fixture::start(create_limits()), superblock_testkit::port::ReservedPort::reserve().unwrap());
+    let hung_listener = superblock_node::server::bind_listener(FREE_ADDRESS).unwrap();
+    for address in [port.address(), hung_listener.local_addr().unwrap()] {
+        let nodes = start_network(1, 0);
+        let entries = vec![PeerAddress { port: address.port(), ..entry.address.clone() }.into()];
+        let (peers, roles) = (vec![nodes[0].address.clone()], Roles { monitors: Vec::new(), entries });
+        let network = NetworkFile { peers, roles, ..NetworkFile::new(entry.consensus.clone()) };
+        nodes[0].node.peer_list().set_configured_peers(&network, &[]);
+        let page = String::from_utf8(nodes[0].get_http("/").await.into_body()).unwrap();
+        assert!(
+            page.contains("No entry answers") || page.contains("test of the entries"),
+            "{address}: {page}"
+        );
+        assert!(!page.contains("<h2>Healthy"), "{address}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs Chromium"]
+async fn a_staller_that_ignores_udp_is_not_described_as_a_delay() {
+    let (nodes, staller, browser) = (start_network(1, 0), Fixture::start(create_limits()), Browser::start());
+    let port = superblock_testkit::port::ReservedPort::reserve().unwrap();
+    let listener = superblock_node::server::bind_listener(port.address()).unwrap();
+    let address = staller.address.to_socket_address().unwrap();
+    tokio::spawn(async move { forward_connections(&listener, address).await });
+    let peers = vec![
+        nodes[0].address.clone(),
+        PeerAddress { port: port.address().port(), ..staller.address.clone() },
+    ];
+    let network = NetworkFile { peers, ..NetworkFile::new(staller.consensus.clone()) };
+    nodes[0].node.peer_list().set_configured_peers(&network, &[]);
+    browser.open_page(nodes[0].http_address);
+    browser.wait_for_text(".banner", "does not answer by UDP. It delays the wallets that draw it").await;
+    staller.publish_reorg(1, 0);
+    browser
+        .wait_for_text(".banner", "claims more work than this node can obtain. Wallets that draw it refuse")
+        .await;
+    assert_eq!(browser.read_text(".banner h2"), "Wallets refuse");
 }

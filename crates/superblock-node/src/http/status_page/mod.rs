@@ -1,12 +1,12 @@
 //! The read-only status page and the block pages. They load nothing from elsewhere.
 
 mod blocks;
-mod entries;
 mod format;
 mod health;
 mod node_details;
 mod overview;
 mod peers;
+mod probes;
 mod traffic;
 mod wallets;
 
@@ -17,7 +17,7 @@ use axum::{
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 pub(super) use self::{
-    blocks::get_block_page, entries::EntryProbes, overview::get_status_page, traffic::TrafficHistory,
+    blocks::get_block_page, overview::get_status_page, probes::PageProbes, traffic::TrafficHistory,
 };
 
 /// The reload interval of a browser that does not run scripts.

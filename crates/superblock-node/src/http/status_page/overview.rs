@@ -26,17 +26,22 @@ const RECENT_BLOCK_COUNT: usize = 12;
 const NARROW_WIDTH: f64 = 380.0;
 
 pub(in crate::http) async fn get_status_page(State(state): State<Arc<HttpState>>) -> Response {
-    let (node, snapshot) = (&state.node, state.node.load_snapshot());
+    let node = &state.node;
+    let mut list = state.server_metrics.build_list_status(node.load_snapshot().tip().work);
+    let (entry_warnings, ()) = tokio::join!(
+        state.probes.list_entry_warnings(node),
+        state.probes.mark_unserved_peers(node, &mut list)
+    );
+    let snapshot = node.load_snapshot();
     let (consensus, proof, tip) = (snapshot.view().consensus(), snapshot.prover().proof(), snapshot.tip());
     let now = node.clock().read_time().as_secs();
-    let (list, activity) =
-        (state.server_metrics.build_list_status(tip.work), state.traffic.measure_recent_activity());
+    let activity = state.traffic.measure_recent_activity();
     let counts = activity.counts;
     let report = node.monitor().create_report();
     let outlook = WalletOutlook::new(&list, report.as_ref());
     let peers = PeerTable::new(node, &list, &outlook, tip, now);
     let mut health = Health::assess_node(node, &snapshot, &peers, &list, &outlook, &activity, now);
-    state.entry_probes.list_warnings(node).into_iter().for_each(|warning| health.add_warning(warning));
+    entry_warnings.iter().for_each(|warning| health.add_warning(warning));
     let (refused_count, queued_count) =
         (counts.count_unanswered(), node.metrics().pool_transaction_count.get());
     let figures = [

@@ -67,9 +67,11 @@ impl<'a> WalletOutlook<'a> {
     /// Returns the peer's current defect, and whether that makes an attested sync refuse.
     fn find_defect(&self, peer: &ListedKey, is_node_ready: bool) -> Option<(String, bool)> {
         let report = self.find_report(&peer.address.key).filter(|report| report.is_failing);
+        let is_unserved = peer.is_unserved && is_node_ready;
         if let Some((status, mark)) = report.and_then(|report| Some((report.status, report.mark?))) {
-            Some((format!("is {}: {}", status.get_code(), mark.cause), mark.cause.blocks_wallets()))
-        } else if peer.is_unserved && is_node_ready {
+            let is_blocking = mark.cause.blocks_wallets() || is_unserved;
+            Some((format!("is {}: {}", status.get_code(), mark.cause), is_blocking))
+        } else if is_unserved {
             Some(("claims more work than this node can obtain".to_owned(), true))
         } else if peer.is_responsive == Some(false) {
             Some(("does not answer by UDP".to_owned(), false))
@@ -104,7 +106,10 @@ impl<'a> WalletOutlook<'a> {
             findings.truncate(NAMED_PEER_LIMIT);
             findings.push((Severity::Warning, format!("The table of peers has {count} more with a defect.")));
         }
-        if !defects.is_empty() && marked_count > exclusion_limit {
+        // A staller can lie to wallets alone.
+        let has_faulty_peer =
+            peers.iter().any(|peer| self.get_majority_status(&peer.address.key) == Status::Faulty);
+        if (has_faulty_peer || !defects.is_empty()) && marked_count > exclusion_limit {
             let message = format!(
                 "Monitors mark {marked_count} of {peer_count} listed peers, but a wallet leaves out at most {exclusion_limit}."
             );

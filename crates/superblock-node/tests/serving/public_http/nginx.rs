@@ -8,8 +8,10 @@ use std::{
 };
 
 use superblock_testkit::port::ReservedPort;
+use superblock_wire::{NetworkFile, Roles};
 
 use super::*;
+use crate::webdriver::Browser;
 
 const SITE: &str = include_str!("../../../../../deploy/nginx.conf");
 /// The proxy's source address, which differs from the wallet's.
@@ -33,12 +35,14 @@ fn build_command(directory: &Path, command_line: &str) -> Command {
 
 async fn start_nginx(directory: &Path, address: SocketAddr, upstream_addresses: &[SocketAddr]) -> Process {
     let command_line = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=entry.example \
+                        -addext subjectAltName=DNS:entry.example,IP:127.0.0.1 \
                         -keyout entry.example.key -out entry.example.crt";
     assert!(build_command(directory, command_line).output().unwrap().status.success());
     let server_line = SITE.lines().find(|line| line.contains("127.0.0.1:7402")).unwrap();
     let server_lines =
         upstream_addresses.iter().map(|address| server_line.replace("127.0.0.1:7402", &address.to_string()));
     let site = SITE
+        .replace("listen [::]:443 ssl;", "")
         .replace("listen 443", &format!("listen {address}"))
         .replace(server_line, &String::from_iter(server_lines))
         .replace("/etc/ssl/", "");
@@ -137,9 +141,37 @@ async fn nginx_keeps_an_idle_websocket_and_refuses_only_while_no_machine_is_read
     check_proof_and_send(&machines[0].0, socket, MAXIMUM_WEBSOCKET_MESSAGE_BYTES).await;
 }
 
-async fn forward_connections(listener: &tokio::net::TcpListener, address: SocketAddr) {
-    while let Ok((mut stream, _)) = listener.accept().await {
-        let mut upstream = TcpStream::connect(address).await.unwrap();
-        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut upstream).await });
-    }
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "needs nginx, openssl and Chromium"]
+async fn a_status_page_reports_what_keeps_only_browsers_from_an_entry() {
+    let (directory, port) = (tempfile::tempdir().unwrap(), ReservedPort::reserve().unwrap());
+    let ((entry, upstream_address), peer) =
+        (start_node(create_limits(), &[]), Fixture::start(create_limits()));
+    let _nginx = start_nginx(directory.path(), port.address(), &[upstream_address]).await;
+    let list_entry = |host: &str| {
+        let address = format!(
+            "{}@wss://{host}:{}/superblock",
+            &entry.address.to_string()[..128],
+            port.address().port()
+        );
+        let roles = Roles { monitors: Vec::new(), entries: vec![address.parse().unwrap()] };
+        let network = NetworkFile {
+            peers: vec![peer.address.clone()],
+            roles,
+            ..NetworkFile::new(peer.consensus.clone())
+        };
+        peer.node.peer_list().set_configured_peers(&network, &[]);
+    };
+    list_entry("127.0.0.1");
+    // The certificate lasts 30 days from now.
+    peer.node.clock().set_offset(31 * 86_400);
+    let browser = Browser::start();
+    browser.open_page(peer.http_address);
+    browser.wait_for_text(".banner", "its certificate has expired").await;
+    peer.node.clock().set_offset(0);
+    wait_until(async || !browser.read_text(".banner").contains("certificate")).await;
+    list_entry("localhost");
+    browser.wait_for_text(".banner", "its certificate is for another name").await;
+    entry.node.set_draining(true);
+    browser.wait_for_text(".banner", "No WebSocket entry answers").await;
 }
