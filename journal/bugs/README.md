@@ -253,7 +253,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [o43-key-path-resolved](o43-key-path-resolved.md) | O43: `backup` failed after an update of the key's secret |
 | [o44-manual-and-tools](o44-manual-and-tools.md) | O44, O45, O46: the manual's steps failed, a check was slow, and a page hid dead entries |
 | [o47-example-wallet](o47-example-wallet.md) | O47: the example wallet showed stale results |
-| [o48-admission-reads-host-usage](o48-admission-reads-host-usage.md) | O48, in part: admission measured the host's cores |
+| [o48-admission-reads-host-usage](o48-admission-reads-host-usage.md) | O48: admission measured the host's cores, and `deploy/` disagreed with Kubernetes and nginx |
 | [o49-damaged-key-passes](o49-damaged-key-passes.md) | O49: a key file with a flipped bit passed every check |
 | [o50-restore-from-running-node](o50-restore-from-running-node.md) | O50: a restore from a running node's directory installed a corrupt store |
 | [o51-edit-drops-monitors](o51-edit-drops-monitors.md) | O51: an edit of the list dropped the network file's monitors |
@@ -299,3 +299,5 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [l40-deferral-avalanche](l40-deferral-avalanche.md) | L40: deferred tickets caused more deferrals, on all nodes |
 | [l41-calendar-booked-twice](l41-calendar-booked-twice.md) | L41: a node forgot its calendar during a surge, and booked it again |
 | [w70-unready-entry-keeps-websockets](w70-unready-entry-keeps-websockets.md) | W70, the node's part: an unready entry machine kept its WebSocket wallets |
+| [c8-links-exhaust-descriptors](c8-links-exhaust-descriptors.md) | C8: a scenario of 100 nodes with `link` ran out of descriptors |
+| [o53-parent-owner-redirects-root](o53-parent-owner-redirects-root.md) | O53: the owner of a data directory's parent directed root's commands |

@@ -16,3 +16,4 @@ Found by a model that compared the journal with the known issues, and wrote neit
 Shorter marks for it are shorter marks for those, which then slow 2.6% of the syncs ([monitor-marks](../monitor-marks.md)).
 
 **Test.** `slow_downloads_of_the_monitor_count_as_no_repeat`.
+The last row's expected failure is `cases/run EXECUTABLE K18`.

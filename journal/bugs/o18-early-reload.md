@@ -10,7 +10,7 @@ A model that tested the node saw it within 2 ms of the start.
 `RestartForceExitStatus=SIGHUP` then starts the node again after 5 s.
 
 **Tests.** Both stop the node at `execve` with `ptrace`. `a_node_survives_the_units_reload_directly_after_execve` runs the unit's commands there.
-`sighup_directly_after_execve_ends_a_node` delivers the signal itself, and asserts the limit.
+`a_node_survives_sighup_directly_after_execve` delivers the signal itself, and is the expected failure of K23.
 `systemd-analyze` accepts the unit, which was not run under systemd.
 
 **Cost.** The unit needs `sh`, `grep` and `sleep`.

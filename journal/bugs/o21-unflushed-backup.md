@@ -6,6 +6,6 @@ A model that tested the node and wrote none of it saw both in the commands. Neit
 
 **Fix.** The backup runs `sync` on each file, and the repair uses `install -m 644`.
 
-**Test.** `each_procedure_of_the_manual_works_as_written` runs the new commands, but also passes with the old ones.
+**Test.** `each_procedure_of_the_manual_works_as_written_in_order_and_again` runs the new commands, but also passes with the old ones.
 
 **Cost.** None.

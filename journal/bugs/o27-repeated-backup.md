@@ -12,7 +12,7 @@ A data directory behind a symbolic link could not be backed up. Case: `repeated_
 **Found in the fix**, by a model that tested it and wrote none of it. Moving a mount point's files filled the system disk (`restore_fills_root_disk`), so they now stay on theirs.
 Merges failed each slow backup (`backup_fails_during_merges`), so it now copies from hard links.
 
-**Test.** `each_procedure_of_the_manual_works_as_written` fails a backup, and restores three times through a link.
+**Test.** `each_procedure_of_the_manual_works_as_written_in_order_and_again` fails a backup, and restores three times through a link.
 
 **Cost.** Earlier backups take space until the operator deletes them.
 
@@ -23,11 +23,11 @@ Suspected by a model that read the commands, and shown by tests.
 | symptom | fix | test |
 |---|---|---|
 | On a disk that was over half full, a restore failed after it had stopped the node. | It links each old segment that equals the backup's, and copies only the other files. | `a_backup_is_restored_onto_a_disk_that_is_over_half_full` |
-| A failed backup left its copy, and the links in `snapshot`, which keep merged segments on the disk. | A failure removes both. | `each_procedure_of_the_manual_works_as_written` |
+| A failed backup left its copy, and the links in `snapshot`, which keep merged segments on the disk. | A failure removes both. | `each_procedure_of_the_manual_works_as_written_in_order_and_again` |
 
 A backup that a signal interrupts leaves them until the next one.
 
 ## Overlapping backups
 
 Suspected by a model that read the commands, and shown by a test. A second run replaced `backup.new` after the first had verified it, and the first then gave the unfinished copy the name `backup`, and succeeded.
-The commands now lock the data directory with `flock`, and a second run fails with a message. `each_procedure_of_the_manual_works_as_written` restores a backup that another has overlapped.
+The commands now lock the data directory with `flock`, and a second run fails with a message. `each_procedure_of_the_manual_works_as_written_in_order_and_again` restores a backup that another has overlapped.

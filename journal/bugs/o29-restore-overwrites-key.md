@@ -8,7 +8,7 @@ Found by a model that tested the operator's tools and wrote none of them.
 
 **Fix.** They keep a key that differs as a numbered copy.
 
-**Test.** `each_procedure_of_the_manual_works_as_written`.
+**Test.** `each_procedure_of_the_manual_works_as_written_in_order_and_again`.
 
 **Cost.** The operator must delete that copy.
 

@@ -8,4 +8,4 @@ Found by a model that tested the operator's tools and wrote none of them.
 
 **Fix.** The manual uses `cp -rT`, and refuses a directory that has a chain, which that would overwrite.
 
-**Test.** `each_procedure_of_the_manual_works_as_written` creates the directory first.
+**Test.** `each_procedure_of_the_manual_works_as_written_in_order_and_again` creates the directory first.

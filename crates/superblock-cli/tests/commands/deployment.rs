@@ -240,6 +240,72 @@ fn an_own_seed_needs_no_replicas_unless_it_has_a_loopback_address() {
     }
 }
 
+/// No name resolves in the namespace.
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_name_without_an_address_is_idle_for_an_entry_and_dead_for_a_peer() {
+    if rerun_in_network_namespace("ip link set lo up") {
+        return;
+    }
+    let workspace = Workspace::new();
+    workspace.run_json("generate --blocks 100 --output-directory history", 0);
+    let (_process, node) = start_node(&workspace, "history");
+    let (peer, key) =
+        (node["peer"].as_str().unwrap(), workspace.run_command("key generate named.key", 0).stdout);
+    for (flag, expected_status, expected_exit_status) in [("--entry", "idle", 0), ("--peer", "dead", 3)] {
+        let flags = format!("--output list.toml --peer {peer} {flag} {}@name.invalid:7400", key.trim());
+        workspace.run_command(&format!("network-file --network history/network.toml {flags}"), 0);
+        let report = workspace.run_json("peer-list check --network list.toml", expected_exit_status);
+        let machines = report["machines"].as_array().unwrap();
+        assert_eq!(
+            Vec::from_iter(machines.iter().map(|machine| &machine["status"])),
+            ["healthy", expected_status]
+        );
+        fs::remove_file(workspace.get_path("list.toml")).unwrap();
+    }
+}
+
+/// Runs the container's arguments and probes, with a directory in place of each volume.
+#[test]
+#[ignore = "needs user namespaces and bash"]
+fn the_pod_of_the_kubernetes_manifest_starts_and_its_probes_tell_a_drain_from_an_exit() {
+    if rerun_in_network_namespace("ip link set lo up") {
+        return;
+    }
+    let manifest = include_str!("../../../../deploy/kubernetes.yml");
+    let workspace = Workspace::new();
+    workspace.run_json("generate --blocks 100 --output-directory history", 0);
+    workspace.run_command("key generate history/node.key", 0);
+    let arguments =
+        String::from_iter(manifest.lines().filter_map(|line| line.trim().strip_prefix("- --")).map(|flag| {
+            format!(
+                " --{}",
+                flag.replace("/etc/superblock", "history").replace("/var/lib/superblock", "history")
+            )
+        }));
+    let run_probes = || {
+        ["startupProbe:", "livenessProbe:", "readinessProbe:"].map(|name| {
+            let line = manifest.split_once(name).unwrap().1.lines().nth(1).unwrap();
+            let (script, path) =
+                (manifest.split_once("&probe '").unwrap().1, line.rsplit(", ").next().unwrap());
+            let script = script.split_once("'").unwrap().0;
+            assert!(line.trim().starts_with("exec: { command: [bash, -c, "), "{line}");
+            Command::new("bash")
+                .args(["-c", script, path.trim_end_matches("] }")])
+                .output()
+                .unwrap()
+                .status
+                .success()
+        })
+    };
+    for (flags, expected) in [("", [true; 3]), ("--drain", [true, true, false])] {
+        let (_process, _) =
+            Process::spawn_server(&mut workspace.build_command(&format!("node{arguments} {flags}")));
+        wait_until("the probes have their results", || (run_probes() == expected).then_some(()));
+    }
+    assert_eq!(run_probes(), [false; 3]);
+}
+
 /// Runs the current test again in a network namespace that `script` configures. Returns false inside that namespace.
 fn rerun_in_network_namespace(script: &str) -> bool {
     const MARKER_VARIABLE: &str = "SUPERBLOCK_TEST_IN_NAMESPACE";

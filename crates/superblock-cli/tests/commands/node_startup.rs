@@ -69,7 +69,8 @@ fn a_node_starts_under_a_filter_that_fails_io_uring_calls() {
 /// A traced process stops after `execve`, which is when a unit of `Type=exec` accepts its first reload.
 /// No program can handle a signal there, so the unit's reload has to wait for the handler.
 #[test]
-fn sighup_directly_after_execve_ends_a_node() {
+#[should_panic(expected = "K23")]
+fn a_node_survives_sighup_directly_after_execve() {
     let workspace = Workspace::new();
     let mut command = build_node_command(&workspace);
     // SAFETY: the closure makes one system call, which takes no pointer.
@@ -82,8 +83,10 @@ fn sighup_directly_after_execve_ends_a_node() {
         libc::ptrace(libc::PTRACE_DETACH, pid.as_raw_nonzero().get(), 0usize, libc::SIGHUP as usize)
     };
     check_return_value(result).unwrap();
-    assert_eq!(process.read_line(), "");
-    assert_eq!(process.wait_for_exit().signal(), Some(libc::SIGHUP));
+    if process.read_line().is_empty() {
+        assert_eq!(process.wait_for_exit().signal(), Some(libc::SIGHUP));
+        panic!("K23: SIGHUP ended the starting node");
+    }
 }
 
 #[test]

@@ -210,7 +210,7 @@ async fn check_list(prober: &Prober<'_>, list: &PeerList) -> anyhow::Result<Chec
         .sort_by_cached_key(|report| listed_machines.iter().position(|machine| *machine == report.machine));
     Ok(CheckReport {
         is_healthy: tip.is_ok()
-            && machines.iter().all(|machine| machine.finding.status == MachineStatus::Healthy),
+            && machines.iter().all(|machine| machine.finding.status >= MachineStatus::Idle),
         version: list.version,
         peer_count: count_peers(&list.peers),
         monitor_count: count_peers(&list.roles.monitors),
@@ -252,9 +252,9 @@ impl Display for CheckReport {
                 "Machines with an older list: {count}. A node adopts a published list only if its network file names the publisher."
             )?,
         }
-        let healthy_count =
-            self.machines.iter().filter(|machine| machine.finding.status == MachineStatus::Healthy).count();
-        write!(formatter, "{healthy_count} of {} machines are healthy.", self.machines.len())
+        let [healthy_count, idle_count] = [MachineStatus::Healthy, MachineStatus::Idle]
+            .map(|status| self.machines.iter().filter(|machine| machine.finding.status == status).count());
+        write!(formatter, "{healthy_count} of {} machines are healthy.", self.machines.len() - idle_count)
     }
 }
 

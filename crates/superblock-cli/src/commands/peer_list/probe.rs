@@ -31,6 +31,8 @@ pub(super) enum MachineStatus {
     Stalling,
     Dead,
     Unattested,
+    /// An entry's name has no address, as between two peaks.
+    Idle,
     Healthy,
 }
 
@@ -50,6 +52,9 @@ pub(super) struct Machine {
     /// Whether it exceeds the number of addresses that a wallet asks for one name.
     #[serde(skip)]
     is_excess: bool,
+    /// Whether it is an entry whose name has no address.
+    #[serde(skip)]
+    is_idle: bool,
 }
 
 /// What one transport gives. A NAT can forward the two to different nodes.
@@ -80,15 +85,17 @@ impl Machine {
     /// some, it returns all.
     pub(super) async fn resolve_member(Member { role, address }: &Member) -> Vec<Self> {
         let peer = &address.node;
-        let mut addresses = match peer.host.clone() {
+        let addresses = match peer.host.clone() {
             // The addresses of `localhost` are one machine, whose node listens on either.
             Host::Name(name) if name != "localhost" => {
                 let lookup = tokio::task::spawn_blocking(move || get_absolute_resolver()(&name));
                 // The TCP probe reports a name that does not resolve.
-                BTreeSet::from_iter(lookup.await.into_iter().flatten().flatten())
+                Some(BTreeSet::from_iter(lookup.await.into_iter().flatten().flatten()))
             }
-            _ => BTreeSet::new(),
+            _ => None,
         };
+        let is_idle = *role == Role::Entry && addresses.as_ref().is_some_and(BTreeSet::is_empty);
+        let mut addresses = addresses.unwrap_or_default();
         if addresses.len() <= MAXIMUM_ADDRESSES_PER_NAME {
             addresses.retain(|address| has_route(*address, peer.port));
         }
@@ -97,6 +104,7 @@ impl Machine {
             role: *role,
             ip_address,
             is_excess: index >= MAXIMUM_ADDRESSES_PER_NAME,
+            is_idle,
         };
         match addresses.len() {
             0 | 1 => vec![create_machine(None, 0)],
@@ -231,6 +239,19 @@ impl Prober<'_> {
 
     /// Finds every fault that shows without a comparison with other machines.
     pub(super) async fn probe_machine(&self, machine: &Machine) -> anyhow::Result<MachineReport> {
+        if machine.is_idle {
+            let finding =
+                Finding::new(MachineStatus::Idle, "its name does not resolve, so wallets ask the peers");
+            let [udp, tcp] = [(); 2].map(|()| TransportReport { finding: finding.clone(), tips: None });
+            return Ok(MachineReport {
+                machine: machine.clone(),
+                finding,
+                udp,
+                tcp,
+                tip: None,
+                list_version: None,
+            });
+        }
         let peer = &machine.to_address();
         let attestation_probe = async {
             Ok(match machine.role {
