@@ -34,6 +34,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [bindings](bindings.md) | Asynchronous calls and packages | |
 | [browser](browser.md) | One wallet for operating systems and browsers | |
 | [captive-portals](captive-portals.md) | Naming a captive portal | |
+| [carriers](carriers.md) | The WebSocket is the last carrier of one search | |
 | [catch-up](catch-up.md) | Catching up | [range-table](range-table.md) |
 | [chain-length](chain-length.md) | Costs that grew with the chain | |
 | [checker-reachability](checker-reachability.md) | Who was reachable | [checks-that-can-fail](checks-that-can-fail.md) |

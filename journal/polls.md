@@ -14,7 +14,7 @@ The figures are the polls of 10 followers in 45 s each, at an interval of 1 s, i
 | The entry of the last sync | Not built. One stale or hostile machine would hide each block for a minute. |
 | **A random listed entry, or else a random peer near the tip** | Built. The load is even whatever the tips are, and each busy answer still doubles the interval. |
 
-A machine that misses a poll is avoided until the next sync, and an entry that is behind the verified tip until the next poll of a peer. A poll that an entry misses is repeated at once: at a peer after two entries, or after one during an outage, because all entries may be dead ([W95 and W96](bugs/w95-entries-delay-or-divert-polls.md)).
+A machine that misses a poll is avoided until the next sync, and an entry that is behind the verified tip until the next poll of a peer. A poll is [hedged](carriers.md) after 1 s: to a peer after two entries, or after one during an outage, because all entries may be dead ([W95 and W96](bugs/w95-entries-delay-or-divert-polls.md)).
 
 **Confirmations.** A listed entry that has admitted the call is asked for proofs first. A stable payment and a stored block then need no peer. Its denials count for nothing, and the search does not wait for it.
 Without listed entries, the entry is normally the first drawn peer already.

@@ -129,7 +129,12 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w66-notices-lost-by-kill-or-eviction](w66-notices-lost-by-kill-or-eviction.md) | W66, K10: a kill or an eviction loses a notice |
 | [w67-repeated-payment](w67-repeated-payment.md) | W67: one hostile peer lowered the count of a repeated payment |
 | [w68-false-not-found](w68-false-not-found.md) | W68: five denials gave `not_found` while three peers had not answered |
+| [w71-entry-only-firewall](w71-entry-only-firewall.md) | W71: a wallet that reached only an entry's host refused |
 | [w72-old-list-removes-entries](w72-old-list-removes-entries.md) | W72: a list of 0.4.0 removed a wallet's entries |
+| [w73-websocket-wallet-misses-list](w73-websocket-wallet-misses-list.md) | W73: a WebSocket wallet got a new list late or never |
+| [w74-filtering-proxy-taken-for-portal](w74-filtering-proxy-taken-for-portal.md) | W74: a filtering proxy was taken for a captive portal |
+| [w75-udp-answer-prevents-fallback](w75-udp-answer-prevents-fallback.md) | W75: an answer by UDP prevented the fallback to the WebSocket |
+| [w76-hidden-tab-stays-with-dead-entry](w76-hidden-tab-stays-with-dead-entry.md) | W76: a hidden tab stayed with a dead entry |
 | [w77-cookies-block-entry](w77-cookies-block-entry.md) | W77: a site's cookies blocked its entry |
 | [w78-frozen-tab-blocks-others](w78-frozen-tab-blocks-others.md) | W78: a tab that is frozen during a write blocks the others |
 | [w79-python-exit-and-main-thread](w79-python-exit-and-main-thread.md) | W79: Python does not exit beside a follower, and calls fail after the main thread |

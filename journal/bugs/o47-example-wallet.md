@@ -10,4 +10,5 @@ Found by a model that tested the tools and wrote none of them.
 
 **Test.** `the example keeps later input, fits a phone, and shows neither a frozen count nor a stale status`.
 
-**Limit.** That sync starts after three missed polls, and its refusal takes another 19 s.
+**The follower.** That sync started after three missed polls, and its refusal took another 19 s. A follower that reaches only WebSockets now [reports their silence](../carriers.md) 4.5 s after the start of a poll.
+Test: `follower_reports_the_loss_of_all_entries_and_their_return_within_10_s`.

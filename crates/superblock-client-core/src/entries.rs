@@ -5,6 +5,8 @@
 //! those hellos if it passes on the signed load reports of these machines, its *witnesses*. What they have
 //! confirmed also covers a further wait, because checking each would take the time that an overbooked network lacks.
 
+mod fallback;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use rand::Rng;
@@ -14,6 +16,8 @@ use superblock_wire::{
     datagram::{WITNESS_COUNT, encode_witnesses},
 };
 
+pub use self::fallback::WebSocketUse;
+pub(crate) use self::fallback::{Fallback, WEBSOCKET_MACHINE_LIMIT, compute_fallback_delay};
 use crate::{
     candidates::CandidateList,
     entry_order::EntryOrder,
@@ -83,6 +87,7 @@ pub(crate) struct EntrySearch {
     /// The factor for the backoff of the last hedge, unless that is one of the first.
     jitter: f64,
     rejected_machines: BTreeSet<Endpoint>,
+    fallback: Fallback,
 }
 
 impl EntrySearch {
@@ -106,6 +111,7 @@ impl EntrySearch {
             start_unix_time,
             jitter: 1.0,
             rejected_machines: BTreeSet::new(),
+            fallback: Fallback::default(),
         }
     }
 
@@ -158,6 +164,10 @@ impl EntrySearch {
 
     /// Returns whether no machine has answered, and requests have failed as if the device had no network.
     pub(crate) fn is_offline(&self, table: &RequestTable) -> bool {
+        self.are_peers_unreachable(table) && !self.fallback.may_succeed()
+    }
+
+    fn are_peers_unreachable(&self, table: &RequestTable) -> bool {
         let entries = table.entries().values();
         table.list_answering_machines().next().is_none()
             && entries.filter(|entry| entry.is_unreachable).count()
@@ -171,7 +181,10 @@ impl EntrySearch {
         scheduler: &mut Scheduler,
         deadline: Duration,
     ) -> Admission {
+        self.update_fallback(requester, scheduler);
         let (table, protocol) = requester.split_mut();
+        let (has_fallback, has_alternative) =
+            (self.fallback.is_active(table), self.fallback.has_unasked_machine(table));
         let timeouts = protocol.timeouts_mut();
         self.hello_ids.retain(|id| table.entries().contains_key(id));
         self.reject_deferring_entry(table);
@@ -188,8 +201,9 @@ impl EntrySearch {
             return Admission::Admitted(endpoint);
         }
         let Some((due_time, queued_at)) = self.find_ticket(table, timeouts) else {
-            let is_pending =
-                self.send_hellos(requester, scheduler, deadline, None) || !self.hello_ids.is_empty();
+            let is_pending = self.send_hellos(requester, scheduler, deadline, None)
+                || !self.hello_ids.is_empty()
+                || has_fallback;
             return if is_pending { Admission::Pending } else { Admission::Exhausted };
         };
         let now = timeouts.clock().elapsed();
@@ -264,10 +278,10 @@ impl EntrySearch {
             }
         }
         self.cancel_hellos(requester);
-        if due_time > latest_time {
-            Admission::Overloaded { due_time }
-        } else {
-            Admission::Queued { due_time }
+        match due_time > latest_time {
+            true if has_alternative => Admission::Pending,
+            true => Admission::Overloaded { due_time },
+            false => Admission::Queued { due_time },
         }
     }
 

@@ -40,14 +40,20 @@ impl EntryOrder {
             nodes.into_iter().take(limit)
         });
         let (nodes, replica_offset) = (nodes.collect(), generator.random::<u16>().into());
-        Self {
+        let mut order = Self {
             nodes,
             peer_count: list.peers.len(),
             position: 0,
             replica_offset,
             listed_offset: replica_offset,
             listed_choices: BTreeSet::new(),
-        }
+        };
+        // A remembered entry has just missed a poll, which counts as its hello unless it is the first choice.
+        let entries = order.list_entry_machines().take(order.nodes.len() - order.peer_count).skip(1);
+        let failed_entries =
+            Vec::from_iter(entries.filter(|entry| list.entries[entry.peer - first_entry].is_remembered));
+        order.listed_choices.extend(failed_entries);
+        order
     }
 
     /// Asks the peers with the indexes in `order` first. The caller has drawn those.

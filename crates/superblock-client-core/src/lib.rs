@@ -15,6 +15,5 @@ mod scheduler;
 pub mod state;
 pub mod sync;
 pub mod wallet;
-mod websocket_search;
 
 pub use requests::{Action, Allowance, ConnectionId, Input, StateMachine, Tickets, Traffic, TrafficBudget};

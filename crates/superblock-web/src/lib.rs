@@ -180,6 +180,8 @@ impl Client {
         let sync = SyncOptions {
             transport: Transport::Streams,
             websocket_use: WebSocketUse::Exclusive,
+            // A hidden tab runs its timers once a second.
+            timer_resolution: Duration::from_secs(1),
             ..SyncOptions::default()
         };
         let options = WalletOptions {

@@ -217,7 +217,7 @@ impl Session for WebSession {
         SyncMachine::new(consensus, options, list, stored, get_unix_time(), draw_seed(), budget)
     }
 
-    /// A throttled or frozen tab runs its timers late. The machine counts none of that time against a node.
+    /// A frozen tab runs its timers late. The machine counts none of that time against a node.
     async fn run_machine<M: StateMachine>(&mut self, mut machine: M, interruption: &Flag) -> M::Outcome {
         let (start, mut interruption) = (get_time(), Some(interruption));
         loop {

@@ -23,6 +23,7 @@ pub struct ReorgCheck<'a> {
     previous: &'a Proof,
     /// Without an answer a reorg is reported: that costs the wallet only some confirmations.
     is_extended: bool,
+    needs_request: bool,
     /// The last is asked first.
     unasked_machines: Vec<Endpoint>,
 }
@@ -45,7 +46,8 @@ impl<'a> ReorgCheck<'a> {
             unasked_machines
                 .extend(peers.list_answering_machines().into_iter().rev().chain(peers.listed_entry));
         }
-        Self { consensus, proof, previous, is_extended, unasked_machines }
+        let needs_request = !unasked_machines.is_empty();
+        Self { consensus, proof, previous, is_extended, needs_request, unasked_machines }
     }
 
     /// Returns `None` if the chain contains that tip.
@@ -60,6 +62,10 @@ impl<'a> ReorgCheck<'a> {
 impl QueryHandler for ReorgCheck<'_> {
     fn get_timeout(&self) -> Duration {
         QUERY_TIMEOUT
+    }
+
+    fn replace_peers(&mut self, entries: &[Endpoint]) {
+        self.unasked_machines = entries.iter().rev().copied().filter(|_| self.needs_request).collect();
     }
 
     fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { response, .. }: Answer) {

@@ -32,6 +32,8 @@ const PROXY_ALLOWANCE: Duration = Duration::from_secs(20);
 const SERVICE_TIME: Duration = Duration::from_millis(100);
 /// A peer whose round takes longer is remembered.
 const SLOW_ROUND_DURATION: Duration = Duration::from_secs(2);
+/// A WebSocket entry may be late by this much once another has done its part. That other one may be hostile.
+const LATE_ENTRY_TIMEOUT: Duration = Duration::from_millis(1200);
 /// A round ends after so many failed connections per machine, not counting those in a possible outage.
 const MAXIMUM_FAILURE_COUNT: usize = 3;
 /// While no peer answers, unreachable machines are retried for so long: the device may be changing networks.
@@ -42,10 +44,14 @@ const OUTAGE_DURATION: Duration = Duration::from_secs(3);
 pub struct QuerySetup {
     /// The peers that the handler's indexes refer to.
     pub candidates: Vec<Candidate>,
-    /// The indexes of those that are WebSocket entries, and when a call without a sync tries them.
+    /// The indexes of those that are WebSocket entries, and when an admission tries them.
     pub websocket_entries: Range<usize>,
     /// See `websocket_entries`.
     pub websocket_use: WebSocketUse,
+    /// Unless it is empty, the call has reached no peer, and these WebSocket entries get its queries.
+    pub entries: Vec<Endpoint>,
+    /// See [`SyncOptions::timer_resolution`](crate::sync::SyncOptions::timer_resolution).
+    pub timer_resolution: Duration,
     /// The limit on the whole machine.
     pub deadline: Duration,
     /// How peers can be reached. Only hellos, polls and lists travel by datagram.
@@ -113,6 +119,8 @@ pub struct Exchanges {
     timeout: Duration,
     upload_duration: Duration,
     last_reply_time: Option<Duration>,
+    /// Whether a round has had a reply or a ticket on a connection, or its response by datagram.
+    pub(super) has_reply: bool,
     /// The worst of each peer that has ended a round.
     pub(super) services: LiteMap<usize, Service>,
     /// The peers whose connections have had a failure of the device or its proxy since their last message.
@@ -302,11 +310,10 @@ impl Exchanges {
         let table = RequestTable::new(generator.random(), &setup.candidates, setup.budget.clone(), allowance)
             .with_websocket_entries(setup.websocket_entries.clone());
         let profile = LinkProfile { minimum_timeout, ..LinkProfile::default() };
+        let mut protocol = RoundProtocol { claim_nonce, ..RoundProtocol::default() };
+        protocol.timeouts.clock_mut().set_timer_resolution(setup.timer_resolution);
         Self {
-            requests: RoundRequests {
-                table,
-                protocol: RoundProtocol { claim_nonce, ..RoundProtocol::default() },
-            },
+            requests: RoundRequests { table, protocol },
             scheduler: Scheduler::new(profile, generator.random()),
             setup,
             exchanges: LiteMap::new(),
@@ -314,6 +321,7 @@ impl Exchanges {
             timeout: Duration::ZERO,
             upload_duration: Duration::ZERO,
             last_reply_time: None,
+            has_reply: false,
             services: LiteMap::new(),
             interrupted_peers: BTreeSet::new(),
             refused_due_time: None,
@@ -323,6 +331,45 @@ impl Exchanges {
 
     pub(super) fn get_clock(&self) -> &LinkClock {
         self.requests.protocol.timeouts.clock()
+    }
+
+    /// Ends all exchanges, whose silence is the fault of the client's network, and records that `entries` get the queries.
+    pub(super) fn replace_peers(&mut self, entries: Vec<Endpoint>) {
+        self.close_all();
+        self.services.clear();
+        self.setup.entries = entries;
+    }
+
+    fn has_timely_entry(&self) -> bool {
+        self.setup.entries.iter().any(|entry| {
+            self.services.get(&entry.peer) == Some(&Service::Timely)
+                && self.get_state(entry.peer) != ExchangeState::Pending
+        })
+    }
+
+    /// Ends the rounds that outlast [`LATE_ENTRY_TIMEOUT`].
+    pub(super) fn close_late_entries(&mut self) {
+        for peer in Vec::from_iter(self.list_pending_peers().filter(|_| self.has_timely_entry())) {
+            let late_time = self.find_late_time(peer).max(self.exchanges[&peer].start_time);
+            let end_time = late_time.saturating_add(LATE_ENTRY_TIMEOUT);
+            if self.find_due_time(peer).is_none()
+                && self.scheduler.is_due(&self.requests.protocol.timeouts, end_time)
+            {
+                self.close(peer);
+                self.services.insert(peer, Service::Slow);
+            }
+        }
+    }
+
+    /// Returns the entries for the call's next queries.
+    pub(super) fn list_timely_entries(&self) -> Vec<Endpoint> {
+        let is_slow = |entry: &Endpoint| self.services.get(&entry.peer) == Some(&Service::Slow);
+        self.setup
+            .entries
+            .iter()
+            .copied()
+            .filter(|entry| !is_slow(entry) || !self.has_timely_entry())
+            .collect()
     }
 
     /// Returns the driver's time until which every pending peer makes the call wait.
@@ -417,7 +464,7 @@ impl Exchanges {
     }
 
     /// A busy entry suggests that the other nodes have queues too.
-    fn has_busy_node(&self) -> bool {
+    pub(super) fn has_busy_node(&self) -> bool {
         self.requests.table.machines().values().any(|machine| machine.is_busy)
     }
 
@@ -548,7 +595,10 @@ impl Exchanges {
 
     fn record_event(&mut self, Endpoint { peer, .. }: Endpoint, input: &Input<'_>) {
         match *input {
-            Input::Message(..) => _ = self.interrupted_peers.remove(&peer),
+            Input::Message(..) => {
+                self.has_reply = true;
+                self.interrupted_peers.remove(&peer);
+            }
             Input::UnsentRequest(_) => _ = self.interrupted_peers.insert(peer),
             Input::Disconnect { failure, .. } => {
                 self.interrupted_peers.extend((failure == ConnectionFailure::Local).then_some(peer));
@@ -580,7 +630,7 @@ impl Exchanges {
     /// The first machine that gives a response gets the rest of the round.
     fn handle_reply(&mut self, id: RequestId, reply: Reply) -> Option<Answer> {
         let endpoint @ Endpoint { peer, .. } = self.requests.protocol.attempts[&id].endpoint;
-        self.last_reply_time = Some(self.get_time());
+        (self.last_reply_time, self.has_reply) = (Some(self.get_time()), true);
         let (claim, answer) = match reply {
             Reply::Claim(claim) if self.defer_attempt(id, endpoint, &claim) => return None,
             Reply::Claim(claim) => (Some(claim), None),

@@ -44,8 +44,6 @@ pub enum ListTrigger<'a> {
     /// A call with these peers has failed. They may never learn of a rollback or of an updated app's list, so the given
     /// machines of the network file are asked too.
     Failure(&'a [PeerReport], Vec<Endpoint>),
-    /// A sync with these peers has reached only the given entries. They must deliver a version that most peers do not exceed.
-    Entries(&'a [PeerReport], &'a [Endpoint]),
 }
 
 /// What the requests of the next or current step ask for.
@@ -131,10 +129,7 @@ impl<'a> ListUpdate<'a> {
             peers_with_roles: BTreeSet::new(),
             newest_list: None,
         };
-        if let ListTrigger::VerifiedSync(reports, _)
-        | ListTrigger::Failure(reports, _)
-        | ListTrigger::Entries(reports, _) = trigger
-        {
+        if let ListTrigger::VerifiedSync(reports, _) | ListTrigger::Failure(reports, _) = trigger {
             let answers = reports
                 .iter()
                 .filter(|report| report.tip.is_some())
@@ -149,12 +144,6 @@ impl<'a> ListUpdate<'a> {
             }
             ListTrigger::Hello(..) => {}
             ListTrigger::Attestations(sources) => update.add_sources(sources.to_vec()),
-            ListTrigger::Entries(_, entries) => {
-                let fallback = requirement.minimum_version * u64::from(!update.accepts_any_version);
-                let version = update.find_median_version().unwrap_or(fallback);
-                update.answers.clear();
-                update.add_sources(entries.iter().map(|entry| (*entry, version)));
-            }
             ListTrigger::VerifiedSync(_, entry) => {
                 update.entry = entry;
                 update.select_sources();
@@ -331,6 +320,17 @@ impl QueryHandler for ListUpdate<'_> {
 
     fn get_allowance(&self) -> Allowance {
         Allowance::PeerList
+    }
+
+    /// The entries must deliver a version that most of the answers do not exceed.
+    fn replace_peers(&mut self, entries: &[Endpoint]) {
+        let fallback = self.requirement.minimum_version * u64::from(!self.accepts_any_version);
+        let named_version = self.sources.first().map(|(_, version)| *version);
+        let version = self.find_median_version().or(named_version).unwrap_or(fallback);
+        (self.answers, self.sources, self.next_machines, self.awaited_versions) = Default::default();
+        (self.step, self.timeout) = (Step::List, SHORT_QUERY_TIMEOUT);
+        (self.is_sequential, self.remembers_failures) = (true, false);
+        self.add_sources(entries.iter().map(|entry| (*entry, version)));
     }
 
     fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { peer, response, .. }: Answer) {

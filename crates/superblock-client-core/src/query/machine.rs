@@ -28,8 +28,11 @@ pub trait QueryHandler {
         None
     }
 
-    /// Runs after the admission by that entry, with the peers that have missed their hellos. Any `entries` replace the peers.
-    fn handle_admission(&mut self, _silent_peers: &[usize], _entries: &[Endpoint]) {}
+    /// Runs after the admission by that entry, with the peers that have missed their hellos.
+    fn handle_admission(&mut self, _silent_peers: &[usize]) {}
+
+    /// Starts again with the WebSocket `entries` in place of the peers, none of which has answered. No exchange is open.
+    fn replace_peers(&mut self, _entries: &[Endpoint]) {}
 
     /// Handles one response.
     fn handle_answer(&mut self, exchanges: &mut Exchanges, answer: Answer);
@@ -64,6 +67,8 @@ pub struct QueryOutcome {
     pub queued_duration: Duration,
     /// Set if it has not waited for a ticket that was due too late: the time until the earliest such ticket is due.
     pub retry_after: Option<Duration>,
+    /// The WebSocket entries that have replaced the peers. The slow ones are left out if another was timely.
+    pub entries: Vec<Endpoint>,
 }
 
 impl QueryOutcome {
@@ -81,7 +86,7 @@ pub struct QueryMachine<'a> {
     sync: Option<&'a mut SyncMachine>,
     /// The timeouts since a suspension, the deadline or the end of the budget was noticed.
     drain_timeout_count: u8,
-    /// Set until the handler may start.
+    /// Set while the call needs an admission, or its queries can still fall back to a WebSocket.
     entry_step: Option<EntryStep>,
     /// The driver's time until which the call waits, and the sum of its waits so far.
     due_time: Option<Duration>,
@@ -111,8 +116,14 @@ impl<'a> QueryMachine<'a> {
         let claim_nonce = sync.as_mut().and_then(|sync| sync.create_query_nonce());
         let mut exchanges = Exchanges::new(setup, handler.get_allowance(), claim_nonce, minimum_timeout);
         exchanges.set_timeout(handler.get_timeout());
+        let QuerySetup { entries, websocket_entries, .. } = &exchanges.setup;
+        if !entries.is_empty() {
+            handler.replace_peers(entries);
+        }
+        let has_fallback = entries.is_empty() && !websocket_entries.is_empty();
         let mut machine = Self {
-            entry_step: entry_peers.map(|order| EntryStep::new(&mut exchanges, order)),
+            entry_step: (entry_peers.is_some() || has_fallback)
+                .then(|| EntryStep::new(&mut exchanges, entry_peers)),
             exchanges,
             handler,
             sync,
@@ -143,17 +154,26 @@ impl<'a> QueryMachine<'a> {
             return self.exchanges.close_all();
         }
         let (mut due_time, now) = (None, self.exchanges.get_clock().elapsed());
-        if let Some(mut step) = self.entry_step.take() {
-            match step.advance(&mut self.exchanges) {
+        if let Some(step) = self.entry_step.as_mut().filter(|step| step.needs_admission()) {
+            match step.seek_admission(&mut self.exchanges) {
                 EntryState::Admitted(silent_peers) => {
-                    self.handler.handle_admission(&silent_peers, &step.finish(&mut self.exchanges))
+                    self.handler.handle_admission(&silent_peers);
+                    let entries = step.finish_admission(&mut self.exchanges);
+                    self.replace_peers(entries);
                 }
-                EntryState::Pending(time) => (self.entry_step, due_time) = (Some(step), time),
-                EntryState::Overloaded(time) => return self.exchanges.refused_due_time = Some(time),
+                EntryState::Pending(time) => due_time = time,
+                EntryState::Overloaded(time) => {
+                    return (self.entry_step, self.exchanges.refused_due_time) = (None, Some(time));
+                }
             }
         }
-        if self.entry_step.is_none() {
+        if self.entry_step.as_ref().is_none_or(|step| !step.needs_admission()) {
+            self.exchanges.close_late_entries();
             self.handler.advance(&mut self.exchanges);
+            let entries = self.entry_step.as_mut().map(|step| step.seek_fallback(&mut self.exchanges));
+            if self.replace_peers(entries.unwrap_or_default()) {
+                self.handler.advance(&mut self.exchanges);
+            }
             due_time = self.exchanges.find_common_due_time();
         }
         self.exchanges.send_requests();
@@ -161,6 +181,17 @@ impl<'a> QueryMachine<'a> {
             (self.on_wait)(due_time - now);
         }
         self.due_time = due_time;
+    }
+
+    /// Gives the queries to `entries`. Returns false if there are none.
+    fn replace_peers(&mut self, entries: Vec<Endpoint>) -> bool {
+        if entries.is_empty() {
+            return false;
+        }
+        self.handler.replace_peers(&entries);
+        self.exchanges.replace_peers(entries);
+        self.entry_step = None;
+        true
     }
 
     /// Returns none if few peers were timely, because the device's own network or an overload may then be at fault.
@@ -198,7 +229,7 @@ impl StateMachine for QueryMachine<'_> {
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
         self.add_evidence(&input);
         if let (Some(step), Input::ReplicaCount { peer, count }) = (&mut self.entry_step, &input) {
-            step.add_replicas(*peer, *count);
+            step.search.add_replicas(*peer, *count);
         }
         let wait_end = self.due_time.unwrap_or_default().min(now);
         self.queued_duration += wait_end.saturating_sub(self.exchanges.get_clock().elapsed());
@@ -225,7 +256,9 @@ impl StateMachine for QueryMachine<'_> {
         let (RoundRequests { table, protocol }, clock) =
             (&self.exchanges.requests, self.exchanges.get_clock());
         let is_running =
-            self.entry_step.is_some() || self.handler.is_waiting() || self.exchanges.has_pending_peer();
+            self.entry_step.as_ref().is_some_and(|step| step.needs_admission() || step.awaits_websocket)
+                || self.handler.is_waiting()
+                || self.exchanges.has_pending_peer();
         if self.is_draining() || (is_running && !self.is_interrupted()) {
             return None;
         } else if clock.is_suspended() {
@@ -239,6 +272,7 @@ impl StateMachine for QueryMachine<'_> {
                 interrupted_peers: self.exchanges.interrupted_peers.clone(),
                 queued_duration: self.queued_duration,
                 retry_after: self.exchanges.refused_due_time.map(|time| time.saturating_sub(clock.elapsed())),
+                entries: self.exchanges.list_timely_entries(),
             })
         })
     }

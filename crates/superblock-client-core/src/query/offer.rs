@@ -103,7 +103,8 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
         unasked_peers.sort_by_key(|peer| !offer.awaits_every_peer && peers.unreliable_peers.contains(peer));
         unasked_peers.truncate(MAXIMUM_GROUP_COUNT * group_size);
         unasked_peers.retain(|peer| !offer.list_unanswered(*peer).is_empty());
-        let mut run = Self {
+        offer.entries.clear();
+        Self {
             offer,
             peers,
             request_permission,
@@ -113,18 +114,6 @@ impl<'a, F: FnMut(&[Hash]) -> UploadPermission> OfferRun<'a, F> {
             unasked_peers: unasked_peers.into(),
             open_peers: LiteMap::new(),
             upload_durations: Vec::new(),
-        };
-        run.replace_peers(peers.entries);
-        run
-    }
-
-    /// Makes `entries` the only group, unless it is empty.
-    fn replace_peers(&mut self, entries: &[Endpoint]) {
-        self.offer.entries = entries.to_vec();
-        if !entries.is_empty() {
-            let peers = entries.iter().map(|entry| entry.peer);
-            self.unasked_peers = peers.filter(|peer| !self.offer.list_unanswered(*peer).is_empty()).collect();
-            self.group_size = entries.len();
         }
     }
 
@@ -216,9 +205,14 @@ impl<F: FnMut(&[Hash]) -> UploadPermission> QueryHandler for OfferRun<'_, F> {
         Some(self.unasked_peers.iter().copied().collect())
     }
 
-    fn handle_admission(&mut self, silent_peers: &[usize], entries: &[Endpoint]) {
-        self.replace_peers(entries);
+    fn handle_admission(&mut self, silent_peers: &[usize]) {
         self.unasked_peers.make_contiguous().sort_by_key(|peer| silent_peers.contains(peer));
+    }
+
+    fn replace_peers(&mut self, entries: &[Endpoint]) {
+        let peers = entries.iter().map(|entry| entry.peer);
+        self.unasked_peers = peers.filter(|peer| !self.offer.list_unanswered(*peer).is_empty()).collect();
+        (self.offer.entries, self.group_size) = (entries.to_vec(), entries.len());
     }
 
     fn is_waiting(&self) -> bool {

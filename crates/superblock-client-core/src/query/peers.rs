@@ -14,8 +14,6 @@ pub struct QueryPeers<'a> {
     pub eligible_peers: Vec<usize>,
     /// The peers that failed in earlier calls.
     pub unreliable_peers: BTreeSet<usize>,
-    /// Unless it is empty, no peer can be reached, and these WebSocket entries get the queries. Their denials prove nothing.
-    pub entries: &'a [Endpoint],
     /// A listed entry that has admitted the call. It is asked for proofs before the peers, and its denials prove nothing.
     pub listed_entry: Option<Endpoint>,
 }
@@ -25,9 +23,6 @@ impl QueryPeers<'_> {
     ///
     /// Only a peer on the verified tip has every block, so one comes first. Such peers must not fill a sample.
     pub fn list_answering_machines(&self) -> Vec<Endpoint> {
-        if !self.entries.is_empty() {
-            return self.entries.to_vec();
-        }
         let mut reports = Vec::from_iter(self.reports.iter().filter(|report| {
             !matches!(report.outcome, PeerOutcome::WrongReply | PeerOutcome::Silent) && !report.is_overruled
         }));
@@ -51,9 +46,7 @@ impl QueryPeers<'_> {
     }
 
     pub(super) fn list_undrawn_machines(&self) -> impl Iterator<Item = Endpoint> {
-        let is_undrawn = |peer: &&usize| {
-            self.entries.is_empty() && self.reports.iter().all(|report| report.peer != **peer)
-        };
+        let is_undrawn = |peer: &&usize| self.reports.iter().all(|report| report.peer != **peer);
         self.eligible_peers.iter().filter(is_undrawn).map(|&peer| Endpoint { peer, replica: 0 })
     }
 

@@ -28,6 +28,13 @@ pub struct Announcement {
     pub(crate) claim: Option<StandingClaim>,
 }
 
+impl Announcement {
+    /// Returns whether its machine is unready, and has less than `verified_work`.
+    pub(crate) fn is_catching_up(&self, verified_work: Option<Work>) -> bool {
+        !self.tip.is_ready && Some(self.work) < verified_work
+    }
+}
+
 /// Asks the only candidate for its claim.
 pub struct Poll {
     seed: NonceSeed,

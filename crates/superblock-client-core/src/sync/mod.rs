@@ -39,8 +39,8 @@ use self::{
 use crate::requests::TrafficBudget;
 pub use crate::{
     candidates::CandidateList,
+    entries::WebSocketUse,
     requests::{Action, ConnectionId, Input, StateMachine},
-    websocket_search::WebSocketUse,
 };
 
 /// The timeouts that end a suspended sync. A whole pass over the driver's sockets lies between two of them.
@@ -145,6 +145,7 @@ impl SyncMachine {
                 .with_monitors(&candidates.monitors)
                 .with_other_nodes(candidates.list_nodes().skip(candidates.peers.len()).copied());
         verifier.set_overload_deadline(compute_overload_deadline(options.deadline));
+        verifier.timeouts_mut().clock_mut().set_timer_resolution(options.timer_resolution);
         if options.defers_datagrams {
             verifier.defer_datagrams();
         }
@@ -258,7 +259,7 @@ impl SyncMachine {
     }
 
     /// Returns the machines to ask for a list, each with the version that a majority of the monitors has, or else an entry, if the sync has ended
-    /// before its draw for that.
+    /// for that.
     pub fn list_newer_sources(&self) -> &[(Endpoint, u64)] {
         &self.newer_sources
     }
@@ -324,10 +325,7 @@ impl SyncMachine {
             match self.dispatcher.prepare_draw(&mut self.state) {
                 Preparation::Wait => return None,
                 Preparation::Draw => self.is_draw_pending = false,
-                Preparation::NewerList(version, sources) => {
-                    self.newer_sources = sources.into_iter().map(|source| (source, version)).collect();
-                    return Some(Err(UndecidedReason::Deadline));
-                }
+                Preparation::NewerList(version, sources) => return self.request_list(version, sources),
             }
         }
         self.state.verifier.expire_requests();
@@ -337,9 +335,22 @@ impl SyncMachine {
         }
         let result = self.plan.result.take();
         if result.is_none() {
+            if let Some((version, source)) = self.dispatcher.find_relayed_list(&self.state) {
+                return self.request_list(version, vec![source]);
+            }
             self.dispatcher.send_requests(&mut self.state, &self.plan);
         }
         result
+    }
+
+    /// Ends the sync, so that the call fetches the list with `version` from `sources` and starts again.
+    fn request_list(
+        &mut self,
+        version: u64,
+        sources: Vec<Endpoint>,
+    ) -> Option<Result<VerifiedChain, UndecidedReason>> {
+        self.newer_sources = sources.into_iter().map(|source| (source, version)).collect();
+        Some(Err(UndecidedReason::Deadline))
     }
 
     fn finish(&mut self, result: Result<VerifiedChain, UndecidedReason>) {

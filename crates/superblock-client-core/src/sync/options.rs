@@ -66,6 +66,10 @@ pub struct SyncOptions {
     pub defers_datagrams: bool,
     /// When the `ws://` and `wss://` addresses of listed entries are tried.
     pub websocket_use: WebSocketUse,
+    /// How late the driver's timers can be while the process runs, as in a browser's hidden tab. A pause of that length
+    /// counts as time, so it must be zero for a driver that can contact a peer.
+    #[doc(hidden)]
+    pub timer_resolution: Duration,
 }
 
 impl Default for SyncOptions {
@@ -89,6 +93,7 @@ impl Default for SyncOptions {
             has_used_datagrams: false,
             defers_datagrams: false,
             websocket_use: WebSocketUse::default(),
+            timer_resolution: Duration::ZERO,
         }
     }
 }

@@ -127,7 +127,7 @@ impl<P: Platform> Wallet<P> {
                 return Ok(AttemptResult::new_undecided(UndecidedReason::Deadline, list.version));
             }
             None => {
-                let mut run = self.start_sync(list, &state, context, deadline);
+                let mut run = self.start_sync(list, &state, context, deadline, call.outage_watch);
                 run.interruption = interruption.clone();
                 let outcome = self
                     .run_sync(&mut run, &mut state, context, deadline, call.outage_watch, &mut progress)
@@ -200,11 +200,11 @@ impl<P: Platform> Attempt<'_, P> {
             self.context.evidence.sync.as_deref_mut(),
             Progress { phase: Phase::Confirming, ..self.progress },
         );
+        queries.entries.clone_from(&outcome.query_entries);
         let peers = QueryPeers {
-            entries: &outcome.query_entries,
-            listed_entry: outcome.entry.filter(|entry| {
-                outcome.query_entries.is_empty() && run.candidates.get_entry_indexes().contains(&entry.peer)
-            }),
+            listed_entry: outcome
+                .entry
+                .filter(|entry| run.candidates.get_entry_indexes().contains(&entry.peer)),
             ..queries.select_peers(&outcome.peers, &state.peer_memory)
         };
         let tracked_sends =
@@ -256,8 +256,9 @@ impl<P: Platform> Attempt<'_, P> {
                     return Ok(());
                 }
                 Err(UndecidedReason::Overloaded) => return Ok(()),
-                Err(_) if !has_drawn => return Ok(()),
-                _ if !peers.entries.is_empty() => ListTrigger::Entries(&outcome.peers, peers.entries),
+                Err(_) if !has_drawn || call.outage_watch.is_some_and(OutageWatch::is_silent) => {
+                    return Ok(());
+                }
                 Ok(_) => ListTrigger::VerifiedSync(&outcome.peers, outcome.entry),
                 Err(_) => queries.draw_shipped_sources(&run.list, &outcome.peers),
             };

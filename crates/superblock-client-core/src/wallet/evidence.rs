@@ -62,7 +62,7 @@ impl CallEvidence {
         evidence
     }
 
-    /// Returns whether the latest sync has ended before its draw, because a newer list exists.
+    /// Returns whether the latest sync has ended early, because a newer list exists.
     pub(super) fn lacks_draw(&self) -> bool {
         self.sync.as_ref().is_some_and(|sync| !sync.list_newer_sources().is_empty())
     }

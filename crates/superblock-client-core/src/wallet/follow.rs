@@ -11,7 +11,7 @@ use superblock_chain::BlockReference;
 use superblock_wire::Challenge;
 
 use super::{
-    ClientError, Flag, FollowUpdate, Platform, SyncReport, Wallet, Watchlist, attempt::Call,
+    Carrier, ClientError, Flag, FollowUpdate, Platform, SyncReport, Wallet, Watchlist, attempt::Call,
     call::CallResult, create_generator, polls::Poller, progress::OutageWatch, report::draw_retry_delay,
 };
 use crate::{
@@ -30,6 +30,9 @@ const OFFLINE_SYNC_PERIOD: Duration = Duration::from_secs(900);
 const MISSED_POLL_LIMIT: u32 = 3;
 /// That sync ends after so long without an answer. The polls that follow it detect the end of the outage.
 const OUTAGE_SILENCE_LIMIT: Duration = Duration::from_secs(19);
+/// A follower that reaches only WebSocket entries has no other machine to wait for. It reports their silence after this time, or
+/// after twice the duration of its last sync. A missed poll takes two thirds of that, and the sync that follows it the rest.
+const ENTRY_SILENCE_LIMIT: Duration = Duration::from_millis(4500);
 /// The longest time between two refusals of idle nodes, unless the interval is longer. No poll shows the end of their cause.
 const REFUSAL_SYNC_PERIOD: Duration = Duration::from_secs(5);
 /// That time is longer if the refusals would take more bytes a second than this.
@@ -50,6 +53,8 @@ pub struct Follower<P: Platform> {
     /// The undecided syncs in a row.
     failure_count: u32,
     poller: Poller,
+    /// Set after a verified sync that has reached only WebSocket entries, and no queue. See [`ENTRY_SILENCE_LIMIT`].
+    entry_silence_limit: Option<Duration>,
     /// The syncs and polls in a row that have found the nodes busy. Each doubles the time to the next poll.
     busy_count: u32,
     /// The poll that started the next sync.
@@ -85,6 +90,7 @@ impl<P: Platform> Follower<P> {
             last_tip: None,
             failure_count: 0,
             poller: Poller::default(),
+            entry_silence_limit: None,
             busy_count: 0,
             announcement: None,
             last_sends: Vec::new(),
@@ -137,9 +143,13 @@ impl<P: Platform> Follower<P> {
             } else {
                 SearchScope::AllPeers
             };
-            let has_new_outage = self.last_tip.is_some() && self.poller.missed_count >= MISSED_POLL_LIMIT;
+            let silence_limit = match self.get_entry_silence_limit() {
+                Some(limit) => Some(if self.has_new_outage() { limit / 3 } else { limit }),
+                None => self.has_new_outage().then_some(OUTAGE_SILENCE_LIMIT),
+            };
             let outage_watch = OutageWatch {
-                silence_limit: has_new_outage.then_some(OUTAGE_SILENCE_LIMIT),
+                silence_limit,
+                failed_machines: self.poller.failed_machines.clone(),
                 ..OutageWatch::default()
             };
             let call = Call {
@@ -209,6 +219,16 @@ impl<P: Platform> Follower<P> {
         }
     }
 
+    fn get_entry_silence_limit(&self) -> Option<Duration> {
+        self.entry_silence_limit.filter(|_| self.busy_count == 0)
+    }
+
+    /// Returns whether the polls since a verified sync have shown an outage.
+    fn has_new_outage(&self) -> bool {
+        let limit = if self.get_entry_silence_limit().is_some() { 1 } else { MISSED_POLL_LIMIT };
+        self.last_tip.is_some() && self.poller.missed_count >= limit
+    }
+
     /// Sets the times of the next sync and poll, and the `retry_after` of `report` to the time before which neither starts.
     fn schedule_sync(&mut self, report: &mut SyncReport, challenges: Vec<Challenge>) {
         let (tip, now) = (report.result.as_ref().ok().map(|verified| verified.tip), self.client.get_time());
@@ -244,6 +264,8 @@ impl<P: Platform> Follower<P> {
         };
         self.failure_count = if tip.is_some() { 0 } else { self.failure_count.saturating_add(1) };
         self.last_tip = tip;
+        self.entry_silence_limit = (tip.is_some() && report.carrier == Some(Carrier::WebSocket))
+            .then(|| self.client.scale_delay(ENTRY_SILENCE_LIMIT).max(2 * report.elapsed));
         self.next_sync_time = compute_wake_time(&self.client, delay.max(self.interval));
         self.next_poll_time = if is_offline && report.retry_after.is_some() {
             // The last poll can be an interval ago already.
@@ -260,10 +282,11 @@ impl<P: Platform> Follower<P> {
     }
 
     async fn wait_for_next_sync(&mut self) {
-        let (client, interruption) = (&*self.client, Flag::default());
+        let (client, watchlist, interruption) =
+            (&*self.client.clone(), self.watchlist.clone(), Flag::default());
         let sync_event = or(
             client.sleep_until(self.next_sync_time),
-            or(client.network_change.wait_for_next(), self.watchlist.wait_for_new_payment()),
+            or(client.network_change.wait_for_next(), watchlist.wait_for_new_payment()),
         );
         let poll_peers = async {
             loop {
@@ -274,7 +297,12 @@ impl<P: Platform> Follower<P> {
                 self.next_poll_time = compute_poll_time(client, self.interval, self.busy_count);
                 let state = client.get_state_cache().lock().await.state.clone();
                 let verified_work = self.last_tip.map(|tip| tip.work);
-                let announcement = self.poller.run_poll(client, &state, verified_work, &interruption).await;
+                let poll_limit = self.get_entry_silence_limit().map_or(Duration::MAX, |limit| limit / 3 * 2);
+                let poll_end = or(
+                    interruption.wait_until_set(),
+                    client.sleep_until(client.get_time().saturating_add(poll_limit)),
+                );
+                let announcement = self.poller.run_poll(client, &state, verified_work, poll_end).await;
                 // Once the nodes are busy, an overload is the likelier cause of silence.
                 if announcement.as_ref().map_or(self.busy_count > 0, |announcement| announcement.is_busy) {
                     self.busy_count = self.busy_count.saturating_add(1);
@@ -283,7 +311,9 @@ impl<P: Platform> Follower<P> {
                     self.next_poll_time = compute_wake_time(client, self.interval);
                 }
                 let Some(announcement) = announcement else {
-                    if self.last_tip.is_some() && self.poller.missed_count >= MISSED_POLL_LIMIT {
+                    // An interrupted poll shows no outage.
+                    self.poller.missed_count -= u32::from(interruption.is_set());
+                    if self.has_new_outage() {
                         return None;
                     }
                     continue;

@@ -1,12 +1,14 @@
 //! A follower's polls: which machine gets the next one, and when.
 //!
 //! No node admits a poll, so no event may concentrate the polls of many followers on a few peers. They go to the listed
-//! entries, and otherwise to every peer of the last sync that is near its tip.
+//! entries, and otherwise to every peer of the last sync that is near its tip. A poll is hedged from one machine to the next,
+//! and ends with the first useful answer.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
+use futures_lite::future::{or, zip};
 use litemap::LiteMap;
-use rand::{Rng, seq::IndexedRandom};
+use rand::{Rng, seq::SliceRandom};
 use superblock_chain::Work;
 use superblock_wire::{Challenge, EntryAddress, NonceSeed, PeerList, PublicKey};
 
@@ -14,11 +16,70 @@ use super::{Flag, Platform, Session, SyncReport, Wallet, create_generator, queri
 use crate::{
     query::{Announcement, Poll, SHORT_QUERY_TIMEOUT},
     state::State,
-    sync::{PeerOutcome, Transport, WebSocketUse},
+    sync::{Endpoint, PeerOutcome, Transport, WebSocketUse},
 };
 
 /// A machine whose poll has started a needless sync is avoided for so long.
 const FALSE_POLL_PENALTY: Duration = Duration::from_secs(600);
+/// The most machines that one poll asks, and the silence after which it asks the next.
+const MACHINE_LIMIT: usize = 3;
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+/// The requests of one poll.
+struct PollRun<'a, P: Platform> {
+    client: &'a Wallet<P>,
+    state: &'a State,
+    challenges: &'a [Challenge],
+    machines: &'a [EntryAddress],
+    verified_work: Option<Work>,
+    /// A clock reading.
+    start: Duration,
+    /// By machine, whether the one before it has ended without a useful answer.
+    failures: [Flag; MACHINE_LIMIT + 1],
+    /// Ends the open requests, which still read the claims that have arrived.
+    end: Flag,
+}
+
+impl<P: Platform> PollRun<'_, P> {
+    /// Polls the machine at `index` once that is due. Returns its answer and the bytes, or `None` if it was not asked.
+    async fn poll_machine(&self, index: usize) -> Option<(Option<Announcement>, u64)> {
+        let (Self { client, state, end, .. }, machine) = (self, self.machines.get(index)?);
+        if index > 0 {
+            let hedge = client.sleep_until(self.start + client.scale_delay(HEDGE_DELAY) * index as u32);
+            or(end.wait_until_set(), or(self.failures[index].wait_until_set(), hedge)).await;
+        }
+        if end.is_set() {
+            return None;
+        }
+        let mut session = match machine.as_direct_address() {
+            Some(address) => client.create_session(std::slice::from_ref(address), Vec::new()),
+            None => client.create_session(&[], vec![machine.clone()]),
+        };
+        let mut queries = Queries::new(client, &mut session, Duration::MAX, end).with_state(state);
+        if machine.websocket.is_some() {
+            queries.entries = vec![Endpoint { peer: 0, replica: 0 }];
+        } else if queries.transport == Transport::Datagrams {
+            queries.deadline = client.get_time() + SHORT_QUERY_TIMEOUT;
+        }
+        let challenges = self.challenges.to_vec();
+        let mut poll = Poll::new(NonceSeed { salt: create_generator().random(), challenges });
+        let _ = queries.run_handler(&mut poll).await;
+        let answer = poll.finish(&client.network.consensus, &machine.node);
+        match answer.as_ref().is_some_and(|answer| !answer.is_catching_up(self.verified_work)) {
+            true => end.set(),
+            false => self.failures[index + 1].set(),
+        }
+        Some((answer, session.count_bytes()))
+    }
+}
+
+impl<P: Platform> Wallet<P> {
+    /// Returns `delay`, or five times as much behind a proxy.
+    pub(super) fn scale_delay(&self, delay: Duration) -> Duration {
+        let is_proxied = self.platform.select_transport(self.options.sync.transport) == Transport::Proxy;
+        delay.saturating_mul(if is_proxied { 5 } else { 1 })
+    }
+}
 
 /// What the last sync and the polls since then have shown about the machines.
 #[derive(Default)]
@@ -28,7 +89,7 @@ pub(super) struct Poller {
     /// Those that the monitors gave to the last sync.
     challenges: Vec<Challenge>,
     /// The machines that have missed a poll since the last sync.
-    failed_machines: Vec<EntryAddress>,
+    pub(super) failed_machines: Vec<EntryAddress>,
     /// The entries whose answers have lagged behind the last sync, since the last poll of a peer. Their names can have
     /// other machines.
     stale_entries: Vec<EntryAddress>,
@@ -65,40 +126,37 @@ impl Poller {
         self.missed_count = u32::from(report.count_answered_peers() == 0);
     }
 
-    /// Returns a random machine of the first group that has one. `skips_entries` has no effect if no peer can be reached.
-    fn select_machine(
-        &self,
-        list: &PeerList,
-        websocket_use: WebSocketUse,
-        skips_entries: bool,
-    ) -> EntryAddress {
-        let (mut entries, mut websocket_entries): (Vec<_>, Vec<_>) =
+    fn is_avoided(&self, machine: &EntryAddress) -> bool {
+        self.failed_machines.contains(machine) || self.stale_entries.contains(machine)
+    }
+
+    /// Returns the machines of the next poll, in the order in which they are asked.
+    fn select_machines(&self, list: &PeerList, websocket_use: WebSocketUse) -> Vec<EntryAddress> {
+        let (entries, websocket_entries) =
             list.roles.entries.iter().cloned().partition(|entry| entry.websocket.is_none());
         let mut peers = self.peers.clone();
         if peers.is_empty() {
             peers.extend(list.peers.iter().cloned().map(EntryAddress::from));
         }
+        let mut groups = [entries, peers, websocket_entries];
+        for group in &mut groups {
+            group.shuffle(&mut create_generator());
+            // The order among equals is still random, because it does not depend on the machines.
+            group.sort_unstable_by_key(|machine| {
+                (self.is_avoided(machine), self.penalties.contains_key(&machine.node.key))
+            });
+        }
+        let [mut entries, mut peers, mut websocket_entries] = groups;
+        peers.truncate(usize::from(websocket_use != WebSocketUse::Exclusive));
         if websocket_use != WebSocketUse::Fallback && !websocket_entries.is_empty() {
-            (entries, peers) = (std::mem::take(&mut websocket_entries), Vec::new());
+            websocket_entries.truncate(MACHINE_LIMIT - peers.len());
+            return [websocket_entries, peers].concat();
         }
-        if skips_entries && !peers.is_empty() {
-            entries.clear();
-        }
-        let mut generator = create_generator();
-        for group in [&entries, &peers] {
-            let live = Vec::from_iter(group.iter().filter(|machine| {
-                !self.failed_machines.contains(machine) && !self.stale_entries.contains(machine)
-            }));
-            let truthful =
-                live.iter().copied().filter(|machine| !self.penalties.contains_key(&machine.node.key));
-            if let Some(machine) =
-                Vec::from_iter(truthful).choose(&mut generator).or(live.choose(&mut generator))
-            {
-                return (*machine).clone();
-            }
-        }
-        entries.append(&mut peers);
-        entries.choose(&mut generator).expect("a list has a peer").clone()
+        // After a miss all entries may be dead, or the network may have begun to pass only the WebSocket.
+        websocket_entries.truncate(usize::from(self.missed_count > 0));
+        entries.truncate(if self.missed_count > 0 { 1 } else { 2 });
+        entries.retain(|entry| !self.is_avoided(entry) || peers.iter().all(|peer| self.is_avoided(peer)));
+        [entries, peers, websocket_entries].concat()
     }
 
     /// Polls every `interval` until a machine answers.
@@ -112,72 +170,61 @@ impl Poller {
         loop {
             client.sleep_until(poll_time.saturating_add(interval.max(SHORT_QUERY_TIMEOUT))).await;
             poll_time = client.get_time();
-            if let Some(announcement) = self.run_poll(client, state, None, &Flag::default()).await {
+            if let Some(announcement) = self.run_poll(client, state, None, pending()).await {
                 return announcement;
             }
         }
     }
 
-    /// Polls one machine of the list of `state`, and at once another if that is a silent entry. Returns `None` if none
-    /// answers. An entry with less than `verified_work` would announce no new tip, so it is avoided.
+    /// Polls machines of the list of `state` until one answers or `interruption` completes, and returns the answer with the most
+    /// work. An entry with less than `verified_work` would announce no new tip, so it is avoided.
     pub(super) async fn run_poll<P: Platform>(
         &mut self,
         client: &Wallet<P>,
         state: &State,
         verified_work: Option<Work>,
-        interruption: &Flag,
+        interruption: impl Future<Output = ()>,
     ) -> Option<Announcement> {
         let list = client.get_list_rules().select_list(state);
-        let websocket_use = state.select_websocket_use(client.options.sync.websocket_use);
-        // All entries may be dead, and trying each of many would delay the recovery from an outage.
-        let entry_attempt_count = if self.missed_count == 0 { 2 } else { 1 };
-        for attempt_count in 0..=entry_attempt_count {
-            let machine = self.select_machine(&list, websocket_use, attempt_count == entry_attempt_count);
+        let machines =
+            self.select_machines(&list, state.select_websocket_use(client.options.sync.websocket_use));
+        let run = PollRun {
+            client,
+            state,
+            challenges: &self.challenges,
+            machines: &machines,
+            verified_work,
+            start: client.get_time(),
+            failures: Default::default(),
+            end: Flag::default(),
+        };
+        let [first, second, third] = [0, 1, 2].map(|index| Box::pin(run.poll_machine(index)));
+        let (first, (second, third)) =
+            run.end.set_on_event(interruption, zip(first, zip(second, third))).await;
+        let mut best_answer: Option<Announcement> = None;
+        for (machine, (answer, byte_count)) in
+            machines.into_iter().zip([first, second, third].into_iter().flatten())
+        {
             let is_from_entry = list.roles.entries.contains(&machine);
+            self.byte_count += byte_count;
             if !is_from_entry {
                 self.stale_entries.clear();
             }
-            if let Some(answer) = self.poll_machine(client, state, &machine, interruption).await {
-                if is_from_entry
-                    && Some(answer.work) < verified_work
-                    && !self.stale_entries.contains(&machine)
-                {
-                    self.stale_entries.push(machine);
+            match answer {
+                Some(answer) => {
+                    if is_from_entry && Some(answer.work) < verified_work && !self.is_avoided(&machine) {
+                        self.stale_entries.push(machine);
+                    }
+                    if best_answer.as_ref().is_none_or(|best| best.work < answer.work) {
+                        best_answer = Some(Announcement { is_from_entry, ..answer });
+                    }
                 }
-                self.missed_count = 0;
-                return Some(Announcement { is_from_entry, ..answer });
-            }
-            let is_last = !is_from_entry || machine.websocket.is_some() || interruption.is_set();
-            if !self.failed_machines.contains(&machine) {
-                self.failed_machines.push(machine);
-            }
-            if is_last {
-                break;
+                // A hedge that an earlier machine's answer has ended is no failure.
+                None if best_answer.is_some() || self.failed_machines.contains(&machine) => {}
+                None => self.failed_machines.push(machine),
             }
         }
-        self.missed_count = self.missed_count.saturating_add(1);
-        None
-    }
-
-    async fn poll_machine<P: Platform>(
-        &mut self,
-        client: &Wallet<P>,
-        state: &State,
-        machine: &EntryAddress,
-        interruption: &Flag,
-    ) -> Option<Announcement> {
-        let mut session = match machine.as_direct_address() {
-            Some(address) => client.create_session(std::slice::from_ref(address), Vec::new()),
-            None => client.create_session(&[], vec![machine.clone()]),
-        };
-        let mut queries = Queries::new(client, &mut session, Duration::MAX, interruption).with_state(state);
-        if queries.transport == Transport::Datagrams && machine.websocket.is_none() {
-            queries.deadline = client.get_time() + SHORT_QUERY_TIMEOUT;
-        }
-        let challenges = self.challenges.clone();
-        let mut poll = Poll::new(NonceSeed { salt: create_generator().random(), challenges });
-        let _ = queries.run_handler(&mut poll).await;
-        self.byte_count += session.count_bytes();
-        poll.finish(&client.network.consensus, &machine.node)
+        self.missed_count = if best_answer.is_some() { 0 } else { self.missed_count.saturating_add(1) };
+        best_answer
     }
 }

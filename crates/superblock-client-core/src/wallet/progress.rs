@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use superblock_wire::datagram::DatagramReply;
+use superblock_wire::{EntryAddress, datagram::DatagramReply};
 
 use super::{Flag, NetworkFailure, NetworkMonitor, Phase, Platform, Progress, Wallet};
 use crate::{
@@ -34,8 +34,17 @@ impl ListFallback {
 pub(super) struct OutageWatch {
     /// The sync ends after so long without an answer.
     pub(super) silence_limit: Option<Duration>,
+    /// The machines that have missed a poll since the last sync.
+    pub(super) failed_machines: Vec<EntryAddress>,
     /// The sync sets it.
     pub(super) first_answer: Flag,
+}
+
+impl OutageWatch {
+    /// Returns whether the sync has ended, or will, for a silence that the follower must report at once.
+    pub(super) fn is_silent(&self) -> bool {
+        self.silence_limit.is_some() && !self.first_answer.is_set()
+    }
 }
 
 /// Reports the progress of `machine` after each message, and ends it if the call has better use for the time.

@@ -10,7 +10,7 @@ use crate::{
     peers::PeerMemory,
     query::{QueryHandler, QueryMachine, QueryOutcome, QueryPeers, QuerySetup, Suspended},
     state::State,
-    sync::{PeerReport, SyncMachine, Transport, WebSocketUse},
+    sync::{Endpoint, PeerReport, SyncMachine, Transport, WebSocketUse},
 };
 
 pub(super) struct Queries<'a, P: Platform> {
@@ -28,6 +28,8 @@ pub(super) struct Queries<'a, P: Platform> {
     /// How the peers can be reached.
     pub(super) transport: Transport,
     websocket_use: WebSocketUse,
+    /// Unless it is empty, the call has reached no peer, and these WebSocket entries get its queries.
+    pub(super) entries: Vec<Endpoint>,
     /// The last event that the call has reported.
     pub(super) progress: Progress,
     /// The peers that delayed a query in this call.
@@ -52,6 +54,7 @@ impl<'a, P: Platform> Queries<'a, P> {
             queued_duration: Duration::ZERO,
             transport: client.platform.select_transport(client.options.sync.transport),
             websocket_use: client.options.sync.websocket_use,
+            entries: Vec::new(),
             progress: Progress::default(),
             slow_keys: BTreeSet::new(),
         }
@@ -78,7 +81,6 @@ impl<'a, P: Platform> Queries<'a, P> {
                 false => reports.iter().map(|report| report.peer).collect(),
             },
             unreliable_peers: memory.list_unreliable_peers(&list.peers, unix_time, has_answered),
-            entries: &[],
             listed_entry: None,
         }
     }
@@ -96,6 +98,8 @@ impl<'a, P: Platform> Queries<'a, P> {
             candidates: self.session.list_candidates(),
             websocket_entries: self.session.build_candidate_list().get_websocket_indexes(),
             websocket_use: self.websocket_use,
+            entries: self.entries.clone(),
+            timer_resolution: self.client.options.sync.timer_resolution,
             deadline: self.deadline.saturating_sub(start),
             transport: self.transport,
             budget: self.session.get_budget().clone_at(start),
@@ -108,6 +112,7 @@ impl<'a, P: Platform> Queries<'a, P> {
         };
         let machine = QueryMachine::new(setup, handler, self.sync.as_deref_mut(), &on_wait);
         let outcome = self.session.run_machine(machine, self.interruption).await?;
+        self.entries.clone_from(&outcome.entries);
         self.round_trip_count += outcome.round_trip_count;
         self.queued_duration += outcome.queued_duration;
         self.duration += self.client.get_time().saturating_sub(start);

@@ -67,6 +67,7 @@ impl<P: Platform> Wallet<P> {
         state: &State,
         CallContext { evidence, budget, has_requested_list, .. }: &mut CallContext,
         deadline: Duration,
+        outage_watch: Option<&OutageWatch>,
     ) -> SyncRun<P> {
         let unix_time = self.get_unix_time();
         let ((drawn, inheritance), roles) =
@@ -86,6 +87,14 @@ impl<P: Platform> Wallet<P> {
             self.get_list_rules().find_presumed_version(state).filter(|_| accepts_newer_list);
         candidate_list.is_shuffled = true;
         let candidates = candidate_list.clone();
+        for candidate in &mut candidate_list.entries {
+            let mut machines = roles
+                .entries
+                .iter()
+                .filter(|entry| entry.node.key == candidate.key && entry.websocket.is_none());
+            candidate.is_remembered =
+                outage_watch.is_some_and(|watch| machines.all(|entry| watch.failed_machines.contains(entry)));
+        }
         let mut options = self.build_sync_options(deadline);
         options.peer_count = options.peer_count.saturating_add(additional_peer_count);
         options.direct_peer_count = options.direct_peer_count.saturating_add(additional_peer_count);
@@ -148,24 +157,17 @@ impl<P: Platform> Wallet<P> {
         }
         if let sources @ [entry, ..] = machine.list_newer_sources() {
             context.has_requested_list = true;
-            let entry_sources =
-                Vec::from_iter(outcome.query_entries.iter().map(|machine| (*machine, entry.1)));
             let trigger = if !machine.evidence().is_attested() {
-                // No peer can be asked whether the entry's list is superseded. Their relayed claims will tell.
-                if !entry_sources.is_empty() {
-                    return outcome;
-                }
                 let peers = (0..candidates.peers.len()).take(self.options.sync.peer_count);
                 let machines = peers.map(|peer| Endpoint { peer, replica: 0 }).collect();
                 ListTrigger::Hello(*entry, machines, self.options.sync.claim_timeout.min(timeout / 4))
             } else {
-                ListTrigger::Attestations(if entry_sources.is_empty() { sources } else { &entry_sources })
+                ListTrigger::Attestations(sources)
             };
+            let mut queries = Queries::new(self, session, deadline, interruption).with_state(state);
+            queries.entries.clone_from(&outcome.query_entries);
             // The next sync notices a suspension too.
-            let _ = Queries::new(self, session, deadline, interruption)
-                .with_state(state)
-                .update_list(state, trigger)
-                .await;
+            let _ = queries.update_list(state, trigger).await;
             return outcome;
         }
 

@@ -82,6 +82,7 @@ pub struct NetworkMonitor {
     pub(super) stream_counter: ByteCounter,
     pub(super) peer_count: usize,
     pub(super) has_proxy: bool,
+    pub(super) has_websocket_entries: bool,
 }
 
 impl NetworkMonitor {
@@ -122,9 +123,11 @@ impl wallet::NetworkMonitor for NetworkMonitor {
     fn diagnose_early(&self, duration: Duration) -> Option<NetworkFailure> {
         let is_due = duration >= EARLY_DIAGNOSIS_DELAY && (!self.has_proxy || self.log.borrow().has_refusal);
         self.diagnose_network(duration).filter(|failure| match failure {
-            // Hostile peers can reply sooner than honest ones.
+            // Hostile peers can reply sooner than honest ones, and a proxy that rejects every peer can pass a WebSocket.
             NetworkFailure::CaptivePortal => {
-                self.is_portal_confirmed() && (is_due || self.log.borrow().count_peers(Contact::Pending) == 0)
+                let has_alternative =
+                    self.has_websocket_entries || self.log.borrow().count_peers(Contact::Pending) > 0;
+                self.is_portal_confirmed() && (is_due || !has_alternative)
             }
             _ => is_due,
         })

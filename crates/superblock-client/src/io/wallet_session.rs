@@ -76,6 +76,7 @@ impl WalletSession for Session {
             stream_counter: self.stream_counter.clone(),
             peer_count: self.list_candidates().len(),
             has_proxy: self.has_proxy(),
+            has_websocket_entries: !self.role_indexes[2].is_empty(),
         }
     }
 

@@ -10,6 +10,8 @@ use superblock_testkit::{
     chains::{build_branch, build_false_claim},
 };
 
+use superblock_wire::datagram::{DatagramRequest, Tag};
+
 use crate::{datagrams::setup::set_up_both_clients, fixture::*};
 
 const LIST_LENGTH: usize = 24;
@@ -244,4 +246,72 @@ fn an_outage_after_a_direct_entry_has_answered_lets_no_floor_replace_a_window() 
         .push(SimulatedPeer { relay_fault: RelayFault::OmitOtherTips, ..hostile.add_partition(outage) });
     let record = setup.run_sync();
     assert_ne!(record.outcome.result.map(|chain| chain.tip()), Ok(LIGHTER.tip()));
+}
+
+/// Returns `peer`, which until `end` answers only the relays.
+fn block_client(peer: SimulatedPeer, end: Duration) -> SimulatedPeer {
+    let peer = peer.alter_datagrams(move |context, request, actions| {
+        let is_relayed = matches!(request, DatagramRequest::Claim { tag, .. } if *tag == Tag::default());
+        if is_relayed || context.now >= end { actions } else { Vec::new() }
+    });
+    SimulatedPeer { connect_delay: end, ..peer }
+}
+
+#[test]
+fn a_sync_that_reaches_only_a_direct_entry_adopts_despite_a_peer_with_two_machines() {
+    let mut peers = vec![block_client(SimulatedPeer::from_prover(&HONEST), FOREVER); LIST_LENGTH];
+    peers[0].replicas = vec![peers[1].clone()];
+    for setup in set_up_syncs(peers, &list_peers(&HONEST, 1)).iter().filter(|own| !own.monitors.is_empty()) {
+        assert_adopts_within(setup, 15_000, "W71");
+    }
+}
+
+/// The entry, the monitors and the relayed machine of the first peer are on the lighter side.
+#[test]
+fn an_outage_of_the_paths_to_the_peers_hides_no_heavier_machine_behind_a_relayed_one() {
+    let end = to_duration(9000);
+    let mut peers = vec![block_client(SimulatedPeer::from_prover(&LIGHTER), end); LIST_LENGTH];
+    let heavier = SimulatedPeer::from_prover(&HONEST).add_partition(Duration::ZERO..end);
+    peers[0].replicas = vec![SimulatedPeer { side: 1, ..heavier }];
+    for setup in
+        set_up_syncs(peers, &list_peers(&LIGHTER, 1)).into_iter().filter(|own| own.monitors.is_empty())
+    {
+        assert_adopts_honest_tip(&SyncSetup { stored: None, ..setup.with_monitors(&LIGHTER) }.run_sync());
+    }
+}
+
+/// The process runs once a second.
+#[test]
+fn a_hidden_tab_leaves_a_dead_or_hung_entry() {
+    for entry in [SimulatedPeer::new_unreachable(), start_late(&HONEST, FOREVER)] {
+        for setup in
+            set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &[entry, SimulatedPeer::from_prover(&HONEST)])
+        {
+            let mut setup = add_firewall(setup, Firewall::Browser);
+            setup.options.timer_resolution = Duration::from_secs(1);
+            setup.suspensions = Vec::from_iter(
+                (0..45).map(|second| to_duration(1000 * second + 1)..to_duration(1000 * (second + 1))),
+            );
+            assert_adopts_within(&setup, 15_000, "W76");
+        }
+    }
+}
+
+/// A false heavier tip gets the time for TCP's retransmissions, from the quorum that the honest entry brings.
+#[test]
+fn an_honest_websocket_entry_replaces_a_hostile_one_in_either_order() {
+    for (name, entry) in list_hostile_entries() {
+        let mut entries = [entry, SimulatedPeer::from_prover(&HONEST)];
+        for firewall in FIREWALLS.into_iter().flat_map(|firewall| [firewall; 2]) {
+            entries.reverse();
+            for setup in set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &entries).into_iter().step_by(4) {
+                let milliseconds = if name == "staller" { 6500 } else { 5000 };
+                assert_adopts_within(
+                    &add_firewall(setup, firewall),
+                    milliseconds,
+                    &format!("{name}, {firewall:?}"),
+                );
+            }
+        }
+    }
 }

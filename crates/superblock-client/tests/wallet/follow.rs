@@ -135,13 +135,6 @@ async fn measure_recovery_with_dead_entries() -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-async fn dead_entries_delay_the_recovery_from_an_outage_by_at_most_one_interval() {
-    let delay = measure_recovery_with_dead_entries().await;
-    assert!(delay <= Duration::from_secs(15), "W95: {delay:?}");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "W95")]
 async fn follower_with_dead_entries_reports_a_new_tip_within_10_s_of_the_end_of_an_outage() {
     let delay = measure_recovery_with_dead_entries().await;
     assert!(delay <= Duration::from_secs(10), "W95: {delay:?}");

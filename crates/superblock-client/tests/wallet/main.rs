@@ -5,6 +5,7 @@ mod blocks;
 mod datagrams;
 mod denials;
 mod early_lists;
+mod entry_faults;
 mod follow;
 mod hostile_peers;
 mod joint_replies;

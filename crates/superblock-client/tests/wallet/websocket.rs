@@ -10,11 +10,11 @@ use std::{
 };
 
 use futures_util::SinkExt;
-use superblock_client::{Carrier, Client, PaymentStatus, SendStatus, Stream};
+use superblock_client::{Carrier, Client, ClientOptions, PaymentStatus, SendStatus, Stream};
 use superblock_net::websocket::{accept_websocket, connect_websocket};
 use superblock_wire::{EntryAddress, KeyPair, PeerList, WebSocketTarget};
 use tokio::{
-    io::{AsyncReadExt, copy_bidirectional, duplex},
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional, duplex},
     time::timeout,
 };
 use tokio_tungstenite::{accept_async, tungstenite::Message};
@@ -22,6 +22,17 @@ use tokio_tungstenite::{accept_async, tungstenite::Message};
 use crate::support::*;
 
 const PEER_COUNT: usize = 8;
+
+/// Returns the client's end of a WebSocket that carries `node_stream`.
+pub fn serve_websocket(mut node_stream: Box<dyn Stream>) -> Box<dyn Stream> {
+    let (stream, mut server_stream) = duplex(1 << 16);
+    tokio::spawn(async move {
+        accept_async(&mut server_stream).await.ok()?;
+        let mut socket = accept_websocket(server_stream, Vec::new(), 1024).await;
+        copy_bidirectional(&mut socket, &mut node_stream).await.ok()
+    });
+    Box::new(stream)
+}
 
 struct Firewall {
     network: TestNetwork,
@@ -42,6 +53,10 @@ impl Firewall {
     }
 
     fn open_client(&self) -> Client {
+        self.network.open_with_options(self.build_options())
+    }
+
+    fn build_options(&self) -> ClientOptions {
         let (mut options, is_closed) = (self.network.build_tcp_options(), self.is_closed.clone());
         let (dialer, entry_key) = (
             options.environment.dialer.take().unwrap(),
@@ -52,17 +67,9 @@ impl Firewall {
             if address.key != entry_key {
                 return if is_closed.load(Relaxed) { Box::pin(pending()) } else { connect };
             }
-            Box::pin(async move {
-                let (mut node_stream, (stream, mut server_stream)) = (connect.await?, duplex(1 << 16));
-                tokio::spawn(async move {
-                    accept_async(&mut server_stream).await.ok()?;
-                    let mut socket = accept_websocket(server_stream, Vec::new(), 1024).await;
-                    copy_bidirectional(&mut socket, &mut node_stream).await.ok()
-                });
-                Ok(Box::new(stream) as Box<dyn Stream>)
-            })
+            Box::pin(async move { Ok(serve_websocket(connect.await?)) })
         }));
-        self.network.open_with_options(options)
+        options
     }
 }
 
@@ -176,4 +183,55 @@ async fn send_returns_to_the_peers_although_the_remembered_entry_is_nearer() {
     firewall.is_closed.store(false, Relaxed);
     let report = client.send(b"b", TIMEOUT).await.unwrap();
     assert!(report.accepted_peer_count > PEER_COUNT / 2, "{report:?}");
+}
+
+/// The proxy answers each connection to a peer or a monitor with an HTTP error.
+#[tokio::test(start_paused = true)]
+async fn filtering_proxy_is_no_captive_portal_while_an_entry_answers() {
+    let firewall = Firewall::new(7);
+    let open_client = || {
+        let mut options = firewall.build_options();
+        let dialer = options.environment.dialer.take().unwrap();
+        options.environment.dialer = Some(Arc::new(move |address| {
+            if usize::from(address.port) == PEER_COUNT + 1 {
+                return dialer(address);
+            }
+            Box::pin(async {
+                let (stream, mut proxy_stream) = duplex(1024);
+                proxy_stream.write_all(b"HTTP/1.1 403 Forbidden\r\n\r\n").await?;
+                tokio::spawn(async move { tokio::io::copy(&mut proxy_stream, &mut tokio::io::sink()).await });
+                Ok(Box::new(stream) as Box<dyn Stream>)
+            })
+        }));
+        Client::new(firewall.network.network_file.clone(), None, options).unwrap()
+    };
+    assert_eq!(open_client().sync(TIMEOUT).await.unwrap().carrier, Some(Carrier::WebSocket), "W74");
+    assert_eq!(open_client().send(b"a", TIMEOUT).await.unwrap().status, SendStatus::Pending, "W74");
+}
+
+/// The network file has two retired monitors, and either half of the peers or only retired ones.
+#[tokio::test(start_paused = true)]
+async fn entry_delivers_a_list_that_has_replaced_the_monitors_or_all_nodes() {
+    for (retired_peer_count, minimum_list_version) in [(4, 0), (PEER_COUNT, 0), (PEER_COUNT, 2)] {
+        let (mut firewall, publisher) = (Firewall::new(3), KeyPair::from_private_key([200; 32]));
+        let file = &mut firewall.network.network_file;
+        let list = PeerList { version: 5, peers: file.peers.clone(), roles: file.roles.clone() };
+        let text = list.sign(file.genesis_hash(), &publisher).unwrap().to_toml();
+        (file.publisher, file.minimum_list_version) = (Some(publisher.signing_key()), minimum_list_version);
+        let retired_nodes = file.peers[..retired_peer_count].iter_mut().chain(&mut file.roles.monitors[..2]);
+        for (key_byte, node) in (100..).zip(retired_nodes) {
+            let key_pair = KeyPair::from_private_key([key_byte; 32]);
+            (node.key, node.signing_key) = (key_pair.public_key(), Some(key_pair.signing_key()));
+        }
+        firewall
+            .network
+            .peers
+            .iter()
+            .for_each(|node| *node.peer_list.lock().unwrap() = (5, Some(text.clone())));
+        let report = firewall.open_client().sync(TIMEOUT).await.unwrap();
+        assert!(
+            report.result.is_ok() && report.list_version == 5 && report.elapsed < Duration::from_secs(10),
+            "W73: {retired_peer_count} retired peers: {report:?}"
+        );
+    }
 }

@@ -36,6 +36,8 @@ pub struct LinkClock {
     /// An upper bound from the best rate that the link has shown.
     byte_duration: Option<Duration>,
     is_suspended: bool,
+    /// Added to [`SCHEDULING_TOLERANCE`].
+    timer_resolution: Duration,
 }
 
 impl LinkClock {
@@ -74,12 +76,17 @@ impl LinkClock {
         self.wake_time = self.elapsed + link_time.saturating_sub(self.now()).min(CLOCK_POLL_INTERVAL);
     }
 
+    /// Declares that the driver's timers can be late by `resolution` while the process runs.
+    pub fn set_timer_resolution(&mut self, resolution: Duration) {
+        self.timer_resolution = resolution;
+    }
+
     /// Moves to the driver's time `elapsed`.
     pub fn advance_to(&mut self, elapsed: Duration) {
         let elapsed = elapsed.max(self.elapsed);
         let lateness = elapsed.saturating_sub(self.wake_time.max(self.elapsed));
         self.is_suspended |= lateness > SUSPENSION_THRESHOLD;
-        if lateness > SCHEDULING_TOLERANCE {
+        if lateness.saturating_sub(self.timer_resolution) > SCHEDULING_TOLERANCE {
             // The pause may have begun at the last input, and the replies that wait in the sockets take time to read.
             self.busy_duration = (self.busy_duration + SCHEDULING_TOLERANCE).min(self.run_time);
             self.last_read_time = self.run_time;

@@ -60,6 +60,8 @@ pub struct SearchRequest<'a> {
 pub struct Search<'a> {
     request: SearchRequest<'a>,
     peers: &'a QueryPeers<'a>,
+    /// Unless it is empty, these WebSocket entries replace `peers`. Their denials prove nothing.
+    entries: Vec<Endpoint>,
     proofs: Proofs<'a>,
     /// `None` while the blocks are being checked.
     searched_ids: Option<Vec<Hash>>,
@@ -94,8 +96,17 @@ impl<'a> Search<'a> {
         let removed_blocks = known_blocks.filter(|block| block.height > verified.tip().height);
         proofs.search_results.removed_hashes = removed_blocks.map(|block| block.hash).collect();
         let (scope, batches, reserve) = (SearchScope::AllPeers, Batches::default(), Vec::new());
-        let mut search =
-            Self { request, peers, proofs, searched_ids: None, scope, batches, reserve, end_time: None };
+        let mut search = Self {
+            request,
+            peers,
+            entries: Vec::new(),
+            proofs,
+            searched_ids: None,
+            scope,
+            batches,
+            reserve,
+            end_time: None,
+        };
         search.select_peers();
         search
     }
@@ -104,7 +115,10 @@ impl<'a> Search<'a> {
         let (peers, mut selected) = (self.peers, self.peers.list_answering_machines());
         let is_unreliable = |endpoint: &Endpoint| peers.is_replaceable(endpoint.peer);
         self.batches = Batches::default();
-        if self.scope == SearchScope::AllPeers {
+        if !self.entries.is_empty() {
+            (self.reserve, selected) = (Vec::new(), self.entries.clone());
+            self.batches.connects_at_once = self.scope != SearchScope::AllPeers;
+        } else if self.scope == SearchScope::AllPeers {
             self.batches.add_peers(peers.listed_entry);
             (self.reserve, selected) = selected.into_iter().partition(is_unreliable);
             let missing_count = peers.options.get_query_quorum().saturating_sub(selected.len());
@@ -171,7 +185,7 @@ impl<'a> Search<'a> {
             results.payments.entry(id).or_insert(Payment::new_unknown(id)).asked_peer_count =
                 asked_peer_count;
         }
-        if has_unasked_peer || !self.peers.entries.is_empty() {
+        if has_unasked_peer || !self.entries.is_empty() {
             // That peer may have the payments.
             results.denials.clear();
         }
@@ -182,6 +196,12 @@ impl<'a> Search<'a> {
 impl QueryHandler for Search<'_> {
     fn get_timeout(&self) -> Duration {
         QUERY_TIMEOUT
+    }
+
+    fn replace_peers(&mut self, entries: &[Endpoint]) {
+        *self = Self::new(self.proofs.consensus, self.proofs.verified, self.peers, self.request);
+        self.entries = entries.to_vec();
+        self.select_peers();
     }
 
     /// Only a proof that verifies counts, and a denial ends nothing.

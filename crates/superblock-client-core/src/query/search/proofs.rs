@@ -38,7 +38,7 @@ struct Location {
 }
 
 pub(super) struct Proofs<'a> {
-    consensus: &'a Consensus,
+    pub(super) consensus: &'a Consensus,
     pub(super) verified: &'a VerifiedChain,
     /// Only its proofs count.
     listed_entry: Option<Endpoint>,

@@ -75,6 +75,8 @@ pub(super) struct Dispatcher {
     admission: Option<Admission>,
     /// The link time at which the last ticket before the draw is due.
     queue_end: Duration,
+    /// The link time of the first step after the draw.
+    draw_time: Option<Duration>,
 }
 
 impl Dispatcher {
@@ -98,6 +100,7 @@ impl Dispatcher {
             controls: Controls::default(),
             admission: None,
             queue_end: Duration::ZERO,
+            draw_time: None,
         }
     }
 
@@ -166,9 +169,10 @@ impl Dispatcher {
             }
         }
         // A newer list may have replaced the monitors. The peers must then be asked for their versions, which under load
-        // only their relayed claims do.
+        // and behind a firewall only their relayed claims do.
         let is_checked = entry.is_some()
             && !state.evidence().is_attested()
+            && !state.reaches_only_websockets()
             && (self.monitors.is_some() || !state.is_loaded());
         let machines = state.table.machines().iter().filter(|_| is_checked);
         if let Some((version, source)) =
@@ -181,6 +185,24 @@ impl Dispatcher {
         let tail = self.monitors.as_mut().and_then(|(fetch, _)| fetch.take_tail());
         prefetch::start_prefetch(state, &mut self.scheduler, tail);
         Preparation::Draw
+    }
+
+    /// Returns a newer list's version and an entry that has named one, once a sync that reaches no peer has had half a window
+    /// for the relayed claims. Its nodes may all be retired. The entry must deliver a version that most of those claims do not exceed.
+    pub(super) fn find_relayed_list(&mut self, state: &SyncState) -> Option<(u64, Endpoint)> {
+        let (evidence, draw_time) = (state.evidence(), *self.draw_time.get_or_insert(state.now()));
+        let own_version =
+            state.list_version.filter(|_| state.reaches_only_websockets() && !evidence.is_attested())?;
+        let machines = state.table.machines().iter();
+        let sources =
+            machines.filter_map(|(source, machine)| Some((machine.greeting?.list_version, *source)));
+        let (version, source) = sources.filter(|(version, _)| *version > own_version).min()?;
+        let peers = evidence.list_drawn_peers().filter(|(_, peer)| peer.has_answered());
+        let mut versions = Vec::from_iter(peers.map(|(_, peer)| peer.list_version));
+        versions.sort_unstable();
+        let median = versions.get(versions.len() / 2).copied().unwrap_or(0);
+        let due_time = draw_time.saturating_add(evidence.policy().claim_timeout / 2);
+        self.scheduler.is_due(state.verifier.timeouts(), due_time).then_some((version.max(median), source))
     }
 
     fn seek_entry(&mut self, state: &mut SyncState) -> Admission {
@@ -215,7 +237,7 @@ impl Dispatcher {
         if self.backoff.check_load(state, scheduler) {
             return;
         }
-        state.send_websocket_hello(scheduler);
+        state.entries.update_fallback(&mut (&mut state.table, &mut state.verifier), scheduler);
         let (claim_needs, mut needs_entry) = self.relays.send_requests(state, scheduler, plan);
         prefetch::continue_prefetch(state, scheduler, plan);
         needs_entry |= rounds::send_rounds(state, scheduler, plan);

@@ -147,7 +147,10 @@ pub(super) fn build_outcome(
             _ => None,
         },
         entry,
-        query_entries: state.websockets.list_query_entries(&state.table, &state.entries),
+        query_entries: match state.reaches_only_websockets() {
+            true => state.entries.list_query_entries(&state.table),
+            false => Vec::new(),
+        },
         queued_duration: Duration::ZERO,
         result,
         header_count: state.evidence().count_headers(),

@@ -16,14 +16,13 @@ use superblock_wire::{
 };
 
 use crate::{
-    entries::{Admission, EntrySearch},
+    entries::{Admission, EntrySearch, Fallback},
     requests::{
         Action, Allowance, ConnectionId, DatagramForm, Entry, Input, Part, Protocol, RequestTable,
         TrafficBudget,
     },
     scheduler::{Requester, Scheduler},
     sync::{CandidateList, SyncOptions, Transport, plan::ProofExtent},
-    websocket_search::WebSocketSearch,
 };
 
 /// With more entries below the stored chain than this, that chain may be ahead of the whole network.
@@ -152,7 +151,6 @@ pub(in crate::sync) struct SyncState {
 
     pub(super) table: RequestTable,
     pub(super) entries: EntrySearch,
-    pub(super) websockets: WebSocketSearch,
     pub(super) prefetch: Option<Prefetch>,
     /// [`CandidateList::version`].
     pub(super) list_version: Option<u64>,
@@ -191,8 +189,10 @@ impl SyncState {
     ) -> Self {
         let table = RequestTable::new(generator.random(), list.list_nodes(), budget, Allowance::Sync)
             .with_websocket_entries(list.get_websocket_indexes());
-        let websockets = WebSocketSearch::new(&table, options.websocket_use, &mut generator);
         let uses_datagrams = options.transport == Transport::Datagrams || options.defers_datagrams;
+        let fallback = Fallback::new(&table, options.websocket_use, 0, &mut generator);
+        let entries = EntrySearch::new(list, uses_datagrams, Some(unix_time), &mut generator)
+            .with_fallback(fallback, &mut generator);
         // Listed entries exist so that the peers' load does not grow with the phones.
         if !list.entries.is_empty() {
             options.direct_peer_count = 1;
@@ -203,13 +203,7 @@ impl SyncState {
             first_download: None,
             race_checks: LiteMap::new(),
             table,
-            entries: EntrySearch::new(
-                websockets.select_direct_list(list),
-                uses_datagrams,
-                Some(unix_time),
-                &mut generator,
-            ),
-            websockets,
+            entries,
             prefetch: None,
             list_version: list.version,
             load: Load::Idle,
@@ -250,7 +244,7 @@ impl SyncState {
     pub(super) fn seek_entry(&mut self, scheduler: &mut Scheduler) -> Admission {
         self.reject_stale_entries();
         let requester = &mut (&mut self.table, &mut self.verifier);
-        match self.websockets.seek_entry(&mut self.entries, requester, scheduler, self.options.deadline) {
+        match self.entries.seek_entry(requester, scheduler, self.options.deadline) {
             // An entry is trusted for nothing, so a marked peer is better than none.
             Admission::Exhausted if !self.marked_entries.is_empty() => {
                 self.marked_entries.drain(..).for_each(|endpoint| self.entries.restore_entry(endpoint));
@@ -268,13 +262,9 @@ impl SyncState {
         }
     }
 
-    pub(super) fn send_websocket_hello(&mut self, scheduler: &mut Scheduler) {
-        self.websockets.send_hello(&mut self.entries, &mut (&mut self.table, &mut self.verifier), scheduler);
-    }
-
     /// Returns whether no peer can be asked, as far as the sync knows.
     pub(super) fn reaches_only_websockets(&self) -> bool {
-        self.websockets.is_only_carrier(&self.table)
+        self.entries.reaches_only_websockets(&self.table)
     }
 
     pub(super) fn list_entries(&self) -> impl Iterator<Item = Endpoint> {
@@ -299,7 +289,7 @@ impl SyncState {
     }
 
     pub(super) fn is_offline(&self) -> bool {
-        self.entries.is_offline(&self.table) && !self.websockets.may_succeed()
+        self.entries.is_offline(&self.table)
     }
 
     pub(super) fn has_quorum(&self) -> bool {
@@ -396,8 +386,7 @@ impl SyncState {
             self.machines.entry(endpoint).or_default().has_local_delay = true;
         }
         if let Input::ReplicaCount { peer, count } = input {
-            self.entries.order.add_replicas(peer, count);
-            self.websockets.add_replicas(peer, count);
+            self.entries.add_replicas(peer, count);
             self.verifier.add_replicas(PeerIndex(peer), count);
         }
         if input.get_peer().is_some_and(|peer| peer >= self.evidence().peers().len()) {
