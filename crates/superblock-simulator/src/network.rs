@@ -120,7 +120,7 @@ fn is_claim_request(message: &Request) -> bool {
 pub(super) fn run_network(setup: &SyncSetup) -> SyncRecord {
     enable_signature_cache();
     let mut random = Pcg64Mcg::seed_from_u64(setup.seed);
-    let machine = setup.create_machine(setup.list_candidates(), true, &mut random);
+    let machine = setup.create_machine(setup.list_candidates(), true, Duration::ZERO, &mut random);
     let mut network = Network {
         setup,
         machine,

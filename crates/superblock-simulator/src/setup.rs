@@ -137,9 +137,11 @@ impl SyncSetup {
         &self,
         candidates: Vec<Candidate>,
         is_returning: bool,
+        start_time: Duration,
         random: &mut impl Rng,
     ) -> SyncMachine {
-        let unix_time = self.unix_time.saturating_add_signed(self.clock_offset_seconds);
+        let unix_time =
+            self.unix_time.saturating_add_signed(self.clock_offset_seconds) + start_time.as_secs();
         let create =
             if self.uses_random_policy { SyncMachine::new_with_random_policy } else { SyncMachine::new };
         let options = SyncOptions {

@@ -25,7 +25,7 @@ pub const MAXIMUM_RELAYED_CLAIMS_BYTES: usize =
 /// Covers the longest path, and the numbers and lengths around it.
 pub(crate) const MAXIMUM_RELAY_PATH_BYTES: usize = 8 + MAXIMUM_DEPTH * size_of::<Nonce>();
 const LEAF_DOMAIN: u8 = 0x12;
-/// An omitted claim is *pending* for this long after its peer's last reply to the relay. That covers a restart.
+/// An omitted claim is *pending* for this long after the first request that its peer has left unanswered. That covers a restart.
 pub const PENDING_DURATION: Duration = Duration::from_secs(8);
 /// Replaces that if the list has monitors. They have marked a dead peer by then, so no further sync draws it.
 pub const MONITORED_PENDING_DURATION: Duration = Duration::from_secs(4);

@@ -303,7 +303,7 @@ fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<Population
     sync.entries = vec![node; ENTRY_COUNT * usize::from(options.has_entries)];
     cost_factors.extend(sync.monitors.iter().map(|_| f64::from(options.scale)));
     cost_factors.extend(sync.entries.iter().map(|_| f64::from(options.scale) / ENTRY_CORE_COUNT));
-    let (event_time, mut network, mut list_times) = (phases[0].1.end, None, Vec::new());
+    let (event_time, mut network) = (phases[0].1.end, None);
     // Each tip, with the time from which a sync that starts must not adopt it.
     let mut honest_tips = vec![(honest.tip(), FOREVER)];
     if case == PopulationCase::Tie {
@@ -322,7 +322,6 @@ fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<Population
         network = Some(file);
         replace_responders(&mut sync, |index| {
             let delay = if index < NODE_COUNT { Duration::ZERO } else { LIST_DELAY.mul_f64(random.random()) };
-            list_times.push(event_time + delay);
             let (prover, bytes) = (honest.clone(), bytes.clone());
             SimulatedPeer::from_source(move |context| ListSource {
                 prover: prover.clone(),
@@ -331,8 +330,7 @@ fn run_case(options: &PopulationOptions, case: PopulationCase) -> Vec<Population
         });
     }
     let results =
-        PopulationSetup { sync, scale: options.scale, cost_factors, start_times, network, list_times }
-            .run_syncs();
+        PopulationSetup { sync, scale: options.scale, cost_factors, start_times, network }.run_syncs();
     let is_verified = |sync: &PhoneResult| {
         honest_tips.iter().any(|(tip, end_time)| sync.result == Ok(*tip) && sync.start_time < *end_time)
     };

@@ -44,8 +44,6 @@ pub(super) struct PopulationSetup {
     pub start_times: Vec<Duration>,
     /// If it is set, each phone is a whole wallet with this file, in which a node's port is its index after [`FIRST_PORT`].
     pub network: Option<NetworkFile>,
-    /// By node, when it gets a list without the last peer, whose claims it then no longer relays. It may be empty.
-    pub list_times: Vec<Duration>,
 }
 
 /// What a run has measured.
@@ -194,7 +192,6 @@ struct Population<'a> {
     queue: EventQueue<'a>,
     scale: u32,
     network: Option<&'a NetworkFile>,
-    list_times: &'a [Duration],
     random: Pcg64Mcg,
     nodes: Vec<Node>,
     /// The phones whose sync is running.
@@ -222,7 +219,6 @@ impl PopulationSetup {
             queue,
             scale: self.scale,
             network: self.network.as_ref(),
-            list_times: &self.list_times,
             random: Pcg64Mcg::seed_from_u64(self.sync.seed),
             nodes: self
                 .cost_factors
@@ -290,6 +286,7 @@ impl Population<'_> {
                 self.setup,
                 network.clone(),
                 is_returning,
+                self.queue.now,
                 random,
             )))
         } else {
@@ -298,6 +295,7 @@ impl Population<'_> {
             PhoneMachine::Sync(Box::new(self.setup.create_machine(
                 candidates,
                 is_returning,
+                self.queue.now,
                 &mut self.random,
             )))
         };

@@ -11,7 +11,7 @@ use superblock_client_core::sync::ConnectionId;
 use superblock_responder::split_body;
 use superblock_testkit::adversary::Action;
 use superblock_wire::{
-    Response, SignedAttestation,
+    Claim, ClaimDetails, Response, SignedAttestation,
     datagram::{Nonce, SignedClaim, Subject, Tag},
     encode,
     relay::{PENDING_DURATION, RelayBatch, RelayRequest, shorten_key},
@@ -38,7 +38,7 @@ struct WaitingPhone {
     route: Route,
     subject: Subject,
     nonce: Nonce,
-    /// The named nodes that the relay's list has, each after its position in the request.
+    /// The named nodes, each after its position in the request.
     nodes: Vec<(usize, usize)>,
 }
 
@@ -60,8 +60,10 @@ pub(super) struct Relay {
     batches: BTreeMap<Nonce, Batch>,
     /// The nodes that no reply waits for, because their last request timed out.
     silent_nodes: BTreeSet<usize>,
-    /// By node, its last claim with the time of its arrival.
-    last_claims: BTreeMap<usize, (Duration, SignedClaim)>,
+    /// By node, the time of the first request since its last claim.
+    silence_times: BTreeMap<usize, Duration>,
+    /// The last claim of any node, which the marks of pending claims need.
+    filler: Option<(Claim, ClaimDetails)>,
 }
 
 pub(super) enum RelayEvent {
@@ -89,9 +91,7 @@ impl Population<'_> {
         route: Route,
         (subject, request): &(Subject, RelayRequest),
     ) {
-        let (setup, now) = (self.setup, self.queue.now);
-        let delisted_node =
-            self.list_times.get(node).filter(|time| **time <= now).map(|_| setup.peers.len() - 1);
+        let setup = self.setup;
         let nodes = request.peers.iter().map(|prefix| {
             let has_prefix = |node: &usize| shorten_key(&setup.get_key_pair(*node).public_key()) == *prefix;
             (0..setup.count_nodes()).find(has_prefix).expect("phones name listed nodes")
@@ -106,7 +106,7 @@ impl Population<'_> {
             route,
             subject: *subject,
             nonce: request.nonce,
-            nodes: nodes.enumerate().filter(|(_, named)| Some(*named) != delisted_node).collect(),
+            nodes: nodes.enumerate().collect(),
         });
     }
 
@@ -151,6 +151,7 @@ impl Population<'_> {
                     ),
                 );
                 for &node in &asked_nodes {
+                    relay.silence_times.entry(node).or_insert(now);
                     self.queue.schedule_event(
                         now + NODE_DELAY,
                         Event::Relay { node, event: RelayEvent::Request { origin: index, root } },
@@ -172,7 +173,8 @@ impl Population<'_> {
             RelayEvent::Claim { signer, root, signed } => {
                 relay.silent_nodes.remove(&signer);
                 let (claim, attestation) = *signed;
-                relay.last_claims.insert(signer, (now, claim.clone()));
+                relay.silence_times.remove(&signer);
+                relay.filler = Some(claim.get_unverified_claim());
                 if let Some(batch) = relay.batches.get_mut(&root) {
                     batch.claims.insert(signer, claim);
                     batch.attestations.extend(attestation.map(|attestation| (signer, attestation)));
@@ -215,10 +217,11 @@ impl Population<'_> {
                     named_nodes.clone().filter_map(|(position, node)| Some((position, claims.get(node)?))),
                 );
                 for (position, named) in named_nodes.filter(|(_, named)| !claims.contains_key(named)) {
-                    if let Some((time, signed)) = node.relay.last_claims.get(named)
-                        && self.queue.now < *time + PENDING_DURATION
+                    let silence_time = node.relay.silence_times.get(named);
+                    if let Some(filler) = node.relay.filler
+                        && silence_time.is_none_or(|time| self.queue.now < *time + PENDING_DURATION)
                     {
-                        reply.mark_pending(position, signed.get_unverified_claim());
+                        reply.mark_pending(position, filler);
                     }
                 }
                 (encode(&reply), Response::RelayedClaims(reply))

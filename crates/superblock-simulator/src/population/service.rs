@@ -189,13 +189,17 @@ impl Population<'_> {
         }
     }
 
-    /// The reports arrive without delay. Each phone's clock starts at the same Unix time.
+    /// The reports arrive without delay.
     fn sign_load_report(&self, id: &WitnessId) -> Option<LoadReport> {
         let is_witness = |node: &usize| get_witness_id(&self.setup.get_key_pair(*node).public_key()) == *id;
         let node = (0..self.nodes.len()).find(is_witness)?;
         let has_relay = self.setup.get_node(node).relay_fault == RelayFault::None;
         let wait = self.nodes[node].core.admission.as_ref().filter(|_| has_relay)?.get_reported_wait()?;
-        Some(LoadReport::sign(self.setup.get_key_pair(node), self.setup.unix_time, wait))
+        Some(LoadReport::sign(
+            self.setup.get_key_pair(node),
+            self.setup.unix_time + self.queue.now.as_secs(),
+            wait,
+        ))
     }
 
     /// Returns the phone, the connection and the script of the reply to `job`, if it has one.

@@ -54,10 +54,19 @@ pub(super) struct WalletMachine {
 }
 
 impl WalletMachine {
-    pub fn new(setup: &SyncSetup, network: NetworkFile, is_returning: bool, random: Pcg64Mcg) -> Self {
+    pub fn new(
+        setup: &SyncSetup,
+        network: NetworkFile,
+        is_returning: bool,
+        start_time: Duration,
+        random: Pcg64Mcg,
+    ) -> Self {
         let (now, input, actions, timeout, machine_count) = Default::default();
         let mailbox = Arc::new(Mutex::new(Mailbox { now, input, actions, timeout, machine_count, random }));
-        let platform = SimulatedPlatform { mailbox: mailbox.clone(), unix_time: setup.unix_time };
+        let platform = SimulatedPlatform {
+            mailbox: mailbox.clone(),
+            start_unix_time: Duration::from_secs(setup.unix_time) + start_time,
+        };
         let sync = SyncOptions { has_used_datagrams: false, ..setup.options.clone() };
         let (timeout, stored) = (sync.deadline, setup.stored.clone().filter(|_| is_returning));
         let wallet = Wallet::new(platform, network, None, WalletOptions { sync, ..WalletOptions::default() });
@@ -123,7 +132,7 @@ impl StateMachine for WalletMachine {
 #[derive(Clone)]
 struct SimulatedPlatform {
     mailbox: Arc<Mutex<Mailbox>>,
-    unix_time: u64,
+    start_unix_time: Duration,
 }
 
 impl Platform for SimulatedPlatform {
@@ -135,7 +144,7 @@ impl Platform for SimulatedPlatform {
     }
 
     fn get_unix_time(&self) -> u64 {
-        self.unix_time
+        (self.start_unix_time + self.get_time()).as_secs()
     }
 
     fn draw_seed(&self) -> [u8; 32] {
@@ -298,7 +307,15 @@ impl Session for SimulatedSession {
     ) -> SyncMachine {
         let (platform, consensus) = (&self.platform, self.consensus.clone());
         let budget = self.budget.clone_at(platform.get_time());
-        SyncMachine::new(consensus, options, list, stored, platform.unix_time, platform.draw_seed(), budget)
+        SyncMachine::new(
+            consensus,
+            options,
+            list,
+            stored,
+            platform.get_unix_time(),
+            platform.draw_seed(),
+            budget,
+        )
     }
 
     fn has_been_suspended(&self) -> bool {

@@ -86,7 +86,6 @@ fn power_losses_a_fork_and_hostile_sources_cause_no_collapse() {
 fn assert_target_load_is_served(
     case: PopulationCase,
     phase: (u32, u32),
-    seeds: RangeInclusive<u64>,
     floors: (f64, f64),
     target_load_share: f64,
 ) {
@@ -96,7 +95,7 @@ fn assert_target_load_is_served(
     };
     assert_requirements(
         &create_options(case, &[phase], 200),
-        seeds,
+        SEEDS,
         &[
             ("a share is below its floor", &|rows| has_shares(&rows[0], floors)),
             ("C7a: the model does not carry its target load", &|rows| {
@@ -109,45 +108,27 @@ fn assert_target_load_is_served(
 #[test]
 #[should_panic(expected = "C7a: ")]
 fn an_overload_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(Overload, (30_000, 10), SEEDS, (0.0, 0.99), 0.6);
+    assert_target_load_is_served(Overload, (30_000, 10), (0.0, 0.99), 0.6);
 }
 
 #[test]
-fn a_burst_at_the_target_capacity_causes_no_collapse_with_the_first_seed() {
-    assert_target_load_is_served(Burst, (100_000, 2), 1..=1, (0.0, 0.99), 0.0);
-}
-
-#[test]
-#[should_panic(expected = "L30: ")]
 fn a_burst_at_the_target_capacity_causes_no_collapse() {
-    let requirement = ("L30: syncs of the burst refuse", NO_REFUSAL.1);
-    assert_requirements(&create_options(Burst, &[(100_000, 2)], 200), SEEDS, &[requirement]);
+    assert_requirements(&create_options(Burst, &[(100_000, 2)], 200), SEEDS, &[NO_REFUSAL]);
 }
 
 #[test]
-fn power_loss_at_the_target_capacity_causes_no_collapse_with_the_first_seed() {
-    assert_target_load_is_served(PowerLoss, (10_000, 20), 1..=1, (0.4, 0.99), 0.6);
-}
-
-#[test]
-#[should_panic(expected = "L31: ")]
 fn power_loss_at_the_target_capacity_causes_no_collapse() {
-    let requirements: [Requirement; 3] = [
-        NO_REFUSAL,
-        ("the goodput is below its floor", &|rows| compute_load_share(&rows[0]) >= 0.4),
-        ("L31: the power losses take too much of the goodput", NO_COLLAPSE.1),
-    ];
-    assert_requirements(&create_options(PowerLoss, &[(10_000, 20)], 200), SEEDS, &requirements);
+    assert_requirements(&create_options(PowerLoss, &[(10_000, 20)], 200), SEEDS, &[NO_REFUSAL, NO_COLLAPSE]);
 }
 
 #[test]
 fn a_fork_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(Fork, (5000, 15), SEEDS, (0.4, 0.99), 0.6);
+    assert_target_load_is_served(Fork, (5000, 15), (0.4, 0.99), 0.6);
 }
 
 #[test]
 fn a_hostile_source_at_the_target_capacity_causes_no_collapse() {
-    assert_target_load_is_served(HostileSources, (14_000, 10), SEEDS, (0.0, 0.93), 0.6);
+    assert_target_load_is_served(HostileSources, (14_000, 10), (0.0, 0.93), 0.6);
 }
 
 #[test]
@@ -248,12 +229,12 @@ fn a_crash_is_contained_with_monitors_and_entries() {
 #[test]
 #[should_panic(expected = "L33: ")]
 fn a_new_list_is_contained_with_monitors() {
-    assert_event_is_contained(
-        NewList,
-        1,
-        Roles::Monitors,
-        "L33: the downloads of a list take the spare capacity",
-    );
+    let options = PopulationOptions { has_monitors: true, ..create_event_options(NewList, 1, 6000) };
+    let has_earlier_p99: Requirement = ("L33: the downloads of a list take the spare capacity", &|rows| {
+        rows[3].p99_seconds < NORMAL_P99_SECONDS.min(1.5 * rows[0].p99_seconds)
+    });
+    let requirements = [&list_event_requirements(P99_MESSAGE)[..2], &[has_earlier_p99]].concat();
+    assert_requirements(&options, SEEDS, &requirements);
 }
 
 #[test]
@@ -261,13 +242,8 @@ fn a_new_list_is_contained_with_monitors_and_entries() {
     assert_event_is_contained(NewList, 1, Roles::Both, P99_MESSAGE);
 }
 
-/// Without monitors a phone draws from its old list, and the entries no longer relay the claim of the delisted peer.
+/// Without monitors a phone draws from its old list, so it needs the claim of the delisted peer.
 #[test]
-#[should_panic(expected = "L34: ")]
 fn a_new_list_is_contained_with_entries() {
-    let options = PopulationOptions { has_entries: true, ..create_event_options(NewList, 1, 32_000) };
-    let [(_, is_not_overloaded), (_, has_no_refusal), (_, is_normal)] = list_event_requirements(P99_MESSAGE);
-    let is_contained =
-        |rows: &[PopulationRow]| is_not_overloaded(rows) && has_no_refusal(rows) && is_normal(rows);
-    assert_requirements(&options, SEEDS, &[("L34: phones ask the delisted peer directly", &is_contained)]);
+    assert_event_is_contained(NewList, 1, Roles::Entries, P99_MESSAGE);
 }

@@ -137,7 +137,7 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
     let (relay, metrics) = (&server.relay, server.metrics.relay());
     let nonces = Vec::from_iter(requests.iter().map(|(_, queued)| queued.request.nonce));
     let (tree, directory) = (Arc::new(RelayBatch::new(&nonces)), relay.directory.load_full());
-    let (root, peers) = (tree.root(), directory.get_peers());
+    let (root, peers) = (tree.root(), directory.get_relayed_peers());
     let request_count = requests.len() as u32;
     metrics.batch_count.inc();
 
@@ -146,7 +146,7 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
     let find_signer = |prefix: &_, subject| match *prefix == local_prefix {
         true => (peers.len() + subject as usize).try_into().ok(),
         false => directory
-            .find_index(prefix)
+            .find_relayed_index(prefix)
             .filter(|index| peers[*index].get_subject() == subject)?
             .try_into()
             .ok(),
@@ -189,7 +189,7 @@ pub(super) async fn run_batch(server: Arc<Server>, requests: Vec<(IpAddr, Queued
         let peer = peers.get(signer).filter(|_| has_many_wallets && is_named[signer]);
         peer.map_or((false, false), |peer| {
             (
-                peer.list_machines().any(|machine| machine.has_replied_within(duration)),
+                peer.list_machines().any(|machine| !machine.is_silent_for(duration)),
                 peer.list_machines().any(|machine| machine.has_recovered_within(PENDING_DURATION)),
             )
         })

@@ -1,4 +1,6 @@
-//! The listed peers, monitors and entries, which are the only ones that the relay asks or gives priority.
+//! The listed peers, monitors and entries, which are the only ones that the relay probes or gives priority.
+//!
+//! It also relays the claims of *delisted* peers. Wallets with an earlier list still draw those, and would all ask them directly.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,12 +19,15 @@ use crate::{
     server::Server,
 };
 
+/// The most delisted peers that are kept. Those of the latest lists come first.
+const MAXIMUM_DELISTED_COUNT: usize = 64;
+
 #[derive(Default)]
 pub(in crate::server) struct Directory {
     pub local_key: Option<PublicKey>,
     /// The role of the local key in the list. Only with one do wallets ask this node, and peers open links for it.
     pub local_role: Option<Role>,
-    /// The sorted key prefixes of `peers`.
+    /// The sorted key prefixes of the listed `peers`, which the delisted ones follow.
     prefixes: Vec<u64>,
     peers: Vec<Arc<Peer>>,
     pub(super) probe_requests: ProbeRequests,
@@ -30,14 +35,32 @@ pub(in crate::server) struct Directory {
 
 impl Directory {
     pub(super) fn get_peers(&self) -> &[Arc<Peer>] {
+        &self.peers[..self.prefixes.len()]
+    }
+
+    /// Returns [`Self::get_peers`], followed by the delisted peers.
+    pub(super) fn get_relayed_peers(&self) -> &[Arc<Peer>] {
         &self.peers
     }
 
-    pub(super) fn list_role(&self, role: Role) -> impl Iterator<Item = &Arc<Peer>> {
-        self.peers.iter().filter(move |peer| peer.role == role)
+    fn get_delisted_peers(&self) -> &[Arc<Peer>] {
+        &self.peers[self.prefixes.len()..]
     }
 
-    pub(super) fn find_index(&self, prefix: &KeyPrefix) -> Option<usize> {
+    /// Returns the index of `prefix` in [`Self::get_relayed_peers`].
+    pub(super) fn find_relayed_index(&self, prefix: &KeyPrefix) -> Option<usize> {
+        self.find_index(prefix).or_else(|| {
+            let index =
+                self.get_delisted_peers().iter().position(|peer| shorten_key(&peer.key) == *prefix)?;
+            Some(self.prefixes.len() + index)
+        })
+    }
+
+    pub(super) fn list_role(&self, role: Role) -> impl Iterator<Item = &Arc<Peer>> {
+        self.get_peers().iter().filter(move |peer| peer.role == role)
+    }
+
+    fn find_index(&self, prefix: &KeyPrefix) -> Option<usize> {
         self.prefixes.binary_search(&u64::from_be_bytes(*prefix)).ok()
     }
 
@@ -60,6 +83,11 @@ fn update_directory(server: &Server, list: &ActiveList) {
     }
     let local_key = server.key_pair.public_key();
     let local_role = groups.remove(&local_key).map(|(role, _)| role);
+    let is_delisted = |peer: &&Arc<Peer>| !groups.contains_key(&peer.key);
+    let delisted_peers = (previous.list_role(Role::Peer).filter(is_delisted))
+        .map(|peer| Arc::new(peer.create_delisted()))
+        .chain(previous.get_delisted_peers().iter().filter(is_delisted).cloned());
+    let delisted_peers = Vec::from_iter(delisted_peers.take(MAXIMUM_DELISTED_COUNT));
     let peers = groups.into_iter().map(|(key, (role, addresses))| {
         let prefix = shorten_key(&key);
         let unchanged_peer = previous
@@ -72,7 +100,8 @@ fn update_directory(server: &Server, list: &ActiveList) {
         }
         (u64::from_be_bytes(prefix), peer)
     });
-    let (prefixes, peers) = peers.unzip();
+    let (prefixes, mut peers): (_, Vec<_>) = peers.unzip();
+    peers.extend(delisted_peers);
     let directory = Arc::new(Directory {
         local_key: Some(local_key),
         local_role,

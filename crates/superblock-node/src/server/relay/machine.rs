@@ -48,6 +48,8 @@ struct MachineState {
     cookie: Cookie,
     request_time: Option<Instant>,
     answer_time: Option<Instant>,
+    /// The time of the first request since the last answer.
+    silence_time: Option<Instant>,
     /// The time of the last answer that has followed [`MAXIMUM_TIMEOUT_COUNT`] timeouts.
     recovery_time: Option<Instant>,
     /// The timeouts since the last answer.
@@ -183,14 +185,15 @@ impl Machine {
         Ok(())
     }
 
-    /// Returns whether it has replied within `duration`, if only too late for its batch.
-    pub(super) fn has_replied_within(&self, duration: Duration) -> bool {
-        let answer_time = self.state.lock().answer_time;
+    /// Returns whether it has left all requests unanswered for `duration`. The time without requests does not count, and
+    /// a reply that is too late for its batch does.
+    pub(super) fn is_silent_for(&self, duration: Duration) -> bool {
+        let MachineState { answer_time, silence_time, .. } = *self.state.lock();
         let late_time = self.late_reply_times.lock().and_then(|(first_time, last_time)| {
             (last_time < answer_time.unwrap_or(first_time).max(first_time) + LATE_REPLY_DURATION)
                 .then_some(last_time)
         });
-        answer_time.max(late_time).is_some_and(|time| time.elapsed() < duration)
+        silence_time.is_some_and(|time| late_time.unwrap_or(time).max(time).elapsed() >= duration)
     }
 
     /// Returns whether a silence has ended within `duration`, as after a restart.
@@ -220,7 +223,9 @@ impl Machine {
     }
 
     pub(super) fn record_request(&self) {
-        self.state.lock().request_time = Some(Instant::now());
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        state.request_time = Some(now);
+        state.silence_time.get_or_insert(now);
     }
 
     pub(super) fn get_cookie(&self) -> Cookie {
@@ -272,7 +277,7 @@ impl Machine {
             ((7 * mean + sample) / 8, (3 * variation + mean.abs_diff(sample)) / 4)
         });
         let is_unready = !signed.get_unverified_claim().0.is_ready;
-        state.answer_time = Some(Instant::now());
+        (state.answer_time, state.silence_time) = (Some(Instant::now()), None);
         if state.timeout_count == MAXIMUM_TIMEOUT_COUNT {
             state.recovery_time = state.answer_time;
         }

@@ -38,7 +38,7 @@ const RESOLUTION_INTERVAL: Duration = Duration::from_secs(60);
 const RESOLUTION_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct Peer {
-    key: PublicKey,
+    pub key: PublicKey,
     pub role: Role,
     /// Without it, no statement can be verified, so the peer is never asked. That of an entry is not kept.
     signing_key: Option<SigningKey>,
@@ -97,12 +97,26 @@ impl Drop for Peer {
 
 impl Peer {
     pub(super) fn new(server: &Server, key: PublicKey, role: Role, addresses: Vec<PeerAddress>) -> Self {
-        let signing_key = find_signing_key(&addresses);
         let unresponsive_count = match role {
             Role::Peer => server.metrics.relay().unresponsive_count.clone(),
             Role::Monitor => server.metrics.relay().unresponsive_monitor_count.clone(),
             Role::Entry => Gauge::default(),
         };
+        Self::with_gauge(key, role, addresses, unresponsive_count)
+    }
+
+    /// Returns a peer with the same addresses, which has no inbound links and counts in no metric.
+    pub(super) fn create_delisted(&self) -> Self {
+        Self::with_gauge(self.key, self.role, self.addresses.clone(), Gauge::default())
+    }
+
+    fn with_gauge(
+        key: PublicKey,
+        role: Role,
+        addresses: Vec<PeerAddress>,
+        unresponsive_count: Gauge,
+    ) -> Self {
+        let signing_key = find_signing_key(&addresses);
         unresponsive_count.inc_by(signing_key.is_none().into());
         Self {
             key,

@@ -1,6 +1,8 @@
 //! Peers and machines that fail.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use superblock_wire::relay::PENDING_DURATION;
 
 use super::{mock_machine::*, *};
 
@@ -101,6 +103,22 @@ async fn an_omitted_claim_is_pending_only_after_a_recent_reply_however_late() {
 async fn fetch_pending_mark(relay: &Fixture, peer: &PeerAddress) -> (usize, bool) {
     let reply: RelayedClaims = decode(&fetch_body(relay, &create_request(&[peer])).await).unwrap();
     (reply.list_claims().count(), reply.is_pending(0))
+}
+
+/// A relay that has just started, or has been idle, has no recent reply of any peer when a surge begins.
+#[tokio::test]
+async fn the_claim_of_a_peer_that_has_never_replied_is_pending_at_first() {
+    let relay = Fixture::start(create_marking_limits());
+    let machine = MockMachine::start(&relay, 1).await;
+    machine.set_reaction(Reaction::Ignore);
+    let start_time = Instant::now();
+    set_peers(&relay, &[&machine.address]).await;
+    wait_until(async || {
+        let is_asked = !machine.list_distinct_nonces().is_empty();
+        fetch_pending_mark(&relay, &machine.address).await == (0, false) && is_asked
+    })
+    .await;
+    assert!(start_time.elapsed() >= PENDING_DURATION, "the mark ended after {:?}", start_time.elapsed());
 }
 
 fn create_marking_limits() -> ServerLimits {

@@ -1,6 +1,6 @@
 //! What clients get from a relay whose peers answer.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use superblock_proof::Update;
@@ -36,7 +36,7 @@ async fn an_unready_relay_returns_its_own_claim_and_listed_ones_and_omits_other_
 }
 
 #[tokio::test]
-async fn a_signed_list_replaces_the_configured_peers_unless_its_version_is_too_low() {
+async fn the_active_list_adds_its_peers_to_those_that_wallets_with_earlier_lists_draw() {
     let (relay, publisher) = (Fixture::start(create_relay_limits()), KeyPair::generate());
     let machines = join_all([1, 2, 3].map(|key_byte| MockMachine::start(&relay, key_byte))).await;
     let peers = Vec::from_iter(machines.iter().map(|machine| &machine.address));
@@ -49,11 +49,25 @@ async fn a_signed_list_replaces_the_configured_peers_unless_its_version_is_too_l
     let lock = superblock_store::DirectoryLock::acquire(&relay.data_directory.path().join("list")).unwrap();
     relay.node.peer_list().set_publisher(&network, &lock.to_directory());
     relay.node.peer_list().adopt_list(list.to_toml()).unwrap();
-    wait_until(async || fetch_presence(&relay, &peers).await == [false, true, false]).await;
+    wait_until(async || fetch_presence(&relay, &peers).await == [true, true, false]).await;
+    assert_eq!(relay.read_metric("superblock_relay_peers").await, 1.0);
 
     let network = NetworkFile { minimum_list_version: 6, peers: vec![peers[2].clone()], ..network };
     relay.node.peer_list().set_configured_peers(&network, &[]);
-    wait_until(async || fetch_presence(&relay, &peers).await == [false, false, true]).await;
+    wait_until(async || fetch_presence(&relay, &peers).await == [true, true, true]).await;
+    assert_eq!(relay.read_metric("superblock_relay_peers").await, 1.0);
+}
+
+#[tokio::test]
+async fn a_delisted_peer_that_stops_counts_in_no_metric() {
+    let relay = Fixture::start(ServerLimits { relay_timeout: Duration::from_millis(200), ..create_limits() });
+    let machine = MockMachine::start(&relay, 1).await;
+    set_peers(&relay, &[&machine.address]).await;
+    set_peers(&relay, &[]).await;
+    wait_until(async || fetch_presence(&relay, &[&machine.address]).await == [true]).await;
+    machine.set_reaction(Reaction::Ignore);
+    assert_eq!(fetch_presence(&relay, &[&machine.address]).await, [false]);
+    assert_eq!(relay.read_metric("superblock_relay_unresponsive_peers").await, 0.0);
 }
 
 #[tokio::test]
