@@ -12,7 +12,7 @@ use superblock_wire::{
 };
 
 use crate::{
-    Endpoint, HEADER_BUDGET, KnownTipRecord, Policy, RequestId, StoredChain, Tip, WrongReply,
+    Endpoint, HEADER_BUDGET, HeardMachine, KnownTipRecord, Policy, RequestId, StoredChain, Tip, WrongReply,
     advisory::AdvisoryMachine, monitors::Monitor, stalls::ClaimMachines, tip::NamedBlock,
 };
 
@@ -235,6 +235,8 @@ pub struct Evidence {
     pub(crate) has_applied_marks: bool,
     pub(crate) claims: Vec<ClaimRecord>,
     pub(crate) advisory_machines: LiteMap<Endpoint, AdvisoryMachine>,
+    /// The undrawn machines that have answered before this sync.
+    pub(crate) inherited_machines: Vec<HeardMachine>,
     pub(crate) tips: Vec<Tip>,
     pub(crate) is_over_budget: bool,
     /// The headers from all machines.
@@ -269,6 +271,7 @@ impl Evidence {
             has_applied_marks: false,
             claims: Vec::new(),
             advisory_machines: LiteMap::new(),
+            inherited_machines: Vec::new(),
             tips: Vec::new(),
             is_over_budget: false,
             header_count: 0,

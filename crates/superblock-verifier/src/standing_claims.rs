@@ -22,15 +22,13 @@ pub struct StandingClaim {
     is_promoted: bool,
 }
 
-/// An undrawn machine that has stated a tip earlier in the call.
+/// An undrawn machine that has answered earlier in the call. Each draw and each lookup renumbers the machines of a key, so it has no index.
 #[derive(Clone, Copy, Debug)]
 pub struct HeardMachine {
     /// The key of its node.
     pub key: PublicKey,
-    /// Its index among that node's machines.
-    pub replica: usize,
-    /// The heaviest tip that it has stated.
-    pub tip: StatedTip,
+    /// The heaviest tip that it has stated, if any.
+    pub tip: Option<StatedTip>,
 }
 
 impl StandingClaim {
@@ -95,12 +93,12 @@ impl Evidence {
 
     /// Returns the undrawn machines whose tips are still advisory.
     pub fn list_heard_machines(&self) -> Vec<HeardMachine> {
-        let describe_machine = |(Endpoint { peer, replica }, tip)| HeardMachine {
+        let describe_machine = |(Endpoint { peer, .. }, tip)| HeardMachine {
             key: self.peers[peer].candidate.key,
-            replica,
-            tip,
+            tip: Some(tip),
         };
-        self.list_stated_tips().map(describe_machine).collect()
+        let without_tips = self.inherited_machines.iter().filter(|machine| machine.tip.is_none());
+        self.list_stated_tips().map(describe_machine).chain(without_tips.copied()).collect()
     }
 
     pub(crate) fn inherit_claim(&mut self, claim: &StandingClaim) {

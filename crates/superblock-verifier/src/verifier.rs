@@ -233,8 +233,10 @@ impl Verifier {
     pub fn add_replicas(&mut self, peer: PeerIndex, replica_count: usize) {
         self.evidence.peers[peer.0].is_unresolved = false;
         let windows = &mut self.evidence.peers[peer.0].windows;
-        if replica_count > windows.len() {
+        let known_count = windows.len();
+        if replica_count > known_count {
             windows.resize(replica_count, Window::Open);
+            self.share_inherited_tip(peer, known_count);
             self.evidence.share_attested_claim(peer);
         }
         // A claim has not stalled while any machine has had no round.

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use superblock_verifier::HeardMachine;
 use superblock_wire::{Response, decode, message::MAXIMUM_SIGNED_CLAIM_BYTES};
 
 use super::{
@@ -60,6 +61,8 @@ pub struct QueryOutcome {
     pub round_trip_count: usize,
     /// The peers that delayed the queries, unless the device's own network may be at fault.
     pub slow_peers: BTreeSet<usize>,
+    /// The machines that have answered, with the tips of their hello replies.
+    pub heard_machines: Vec<HeardMachine>,
     is_over_budget: bool,
     /// The candidates that a failure of the device or its proxy has kept a request from.
     interrupted_peers: BTreeSet<usize>,
@@ -211,6 +214,16 @@ impl<'a> QueryMachine<'a> {
             .collect()
     }
 
+    fn list_heard_machines(&self) -> Vec<HeardMachine> {
+        let machines = self.exchanges.requests.table.machines().iter();
+        Vec::from_iter(machines.filter(|(_, machine)| machine.answered_at.is_some()).map(
+            |(endpoint, machine)| HeardMachine {
+                key: self.exchanges.setup.candidates[endpoint.peer].key,
+                tip: machine.stated_tip,
+            },
+        ))
+    }
+
     fn add_evidence(&mut self, input: &Input<'_>) {
         let Some(sync) = &mut self.sync else { return };
         if let Input::Message(ConnectionId { endpoint, .. }, message) = input
@@ -268,6 +281,7 @@ impl StateMachine for QueryMachine<'_> {
             Ok(QueryOutcome {
                 round_trip_count: table.round_trip_count(),
                 slow_peers: self.list_slow_peers(),
+                heard_machines: self.list_heard_machines(),
                 is_over_budget: table.is_over_budget(),
                 interrupted_peers: self.exchanges.interrupted_peers.clone(),
                 queued_duration: self.queued_duration,

@@ -184,9 +184,9 @@ impl SyncMachine {
         }
     }
 
-    /// Adds an undrawn `machine` that has answered earlier in the call.
-    pub fn inherit_heard_machine(&mut self, machine: HeardMachine) {
-        self.state.verifier.inherit_heard_machine(machine);
+    /// Adds the undrawn `machines` that have answered earlier in the call.
+    pub fn inherit_heard_machines(&mut self, machines: Vec<HeardMachine>) {
+        self.state.verifier.inherit_heard_machines(machines);
     }
 
     /// Records that the current list lacks the candidate at `peer`.

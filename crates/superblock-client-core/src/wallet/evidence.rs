@@ -21,8 +21,8 @@ pub(super) struct CallEvidence {
     addresses: Vec<PeerAddress>,
     /// The polled peer and its claim, until the first sync takes them over.
     polled_claim: Option<(PublicKey, Option<StandingClaim>)>,
-    /// The same for a polled entry.
-    polled_entry: Option<HeardMachine>,
+    /// The same for the undrawn machines that have answered outside a sync: a polled entry, and the sources of a list.
+    pub(super) heard_machines: Vec<HeardMachine>,
     /// The number of drawn peers that are in addition to the uniform draw: the polled one, and the peers from an earlier list.
     pub(super) additional_peer_count: usize,
 }
@@ -43,7 +43,7 @@ impl Inheritance {
                 machine.mark_delisted(peer);
             }
         }
-        self.heard_machines.iter().for_each(|heard| machine.inherit_heard_machine(*heard));
+        machine.inherit_heard_machines(self.heard_machines);
         machine.inherit_evidence(&self.claims, self.drawn_keys.len());
     }
 }
@@ -52,9 +52,8 @@ impl CallEvidence {
     /// The peer of `announcement` is asked in addition to the uniform draw, and its claim stands.
     pub(super) fn new(announcement: Option<&Announcement>) -> Self {
         let entry = announcement.filter(|announcement| announcement.is_from_entry);
-        let polled_entry =
-            entry.map(|entry| HeardMachine { key: entry.peer.key, replica: 0, tip: entry.tip });
-        let mut evidence = Self { polled_entry, ..Self::default() };
+        let polled_entry = entry.map(|entry| HeardMachine { key: entry.peer.key, tip: Some(entry.tip) });
+        let mut evidence = Self { heard_machines: Vec::from_iter(polled_entry), ..Self::default() };
         if let Some(Announcement { peer, claim, is_from_entry: false, .. }) = announcement {
             (evidence.addresses, evidence.polled_claim) =
                 (vec![peer.clone()], Some((peer.key, claim.clone())));
@@ -91,7 +90,7 @@ impl CallEvidence {
         let evidence = previous.as_ref().map(|sync| sync.evidence());
         let mut claims = evidence.map_or_else(Vec::new, |evidence| evidence.list_standing_claims());
         let mut heard_machines = evidence.map_or_else(Vec::new, |evidence| evidence.list_heard_machines());
-        heard_machines.extend(self.polled_entry.take());
+        heard_machines.append(&mut self.heard_machines);
         let drawn_peers = evidence.into_iter().flat_map(|evidence| evidence.list_drawn_peers());
         let mut drawn_keys = Vec::from_iter(drawn_peers.map(|(_, peer)| peer.candidate.key));
         if let Some((key, claim)) = self.polled_claim.take() {

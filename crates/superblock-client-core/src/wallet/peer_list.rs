@@ -35,6 +35,7 @@ impl<P: Platform> Queries<'_, P> {
         let (rules, slow_keys) = (self.client.get_list_rules(), self.slow_keys.clone());
         if let Some(mut update) = ListUpdate::new(rules, state, keys, self.client.get_unix_time(), trigger) {
             let outcome = self.run_handler(&mut update).await?;
+            self.list_sources.clone_from(&outcome.heard_machines);
             if update.finish(&outcome) {
                 self.session.get_budget().record_new_list();
             }

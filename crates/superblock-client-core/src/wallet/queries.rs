@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use superblock_verifier::HeardMachine;
 use superblock_wire::{EntryAddress, PeerAddress, PublicKey, Roles};
 
 use super::{Flag, NetworkMonitor, Platform, Progress, Session, Wallet};
@@ -34,6 +35,8 @@ pub(super) struct Queries<'a, P: Platform> {
     pub(super) progress: Progress,
     /// The peers that delayed a query in this call.
     pub(super) slow_keys: BTreeSet<PublicKey>,
+    /// The machines that have answered the last update of the list.
+    pub(super) list_sources: Vec<HeardMachine>,
 }
 
 impl<'a, P: Platform> Queries<'a, P> {
@@ -57,6 +60,7 @@ impl<'a, P: Platform> Queries<'a, P> {
             entries: Vec::new(),
             progress: Progress::default(),
             slow_keys: BTreeSet::new(),
+            list_sources: Vec::new(),
         }
     }
 

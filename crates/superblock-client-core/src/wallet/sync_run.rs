@@ -168,6 +168,11 @@ impl<P: Platform> Wallet<P> {
             queries.entries.clone_from(&outcome.query_entries);
             // The next sync notices a suspension too.
             let _ = queries.update_list(state, trigger).await;
+            // A monitor's tip is in its attestation.
+            queries
+                .list_sources
+                .retain(|source| list.roles.monitors.iter().all(|monitor| monitor.key != source.key));
+            context.evidence.heard_machines.append(&mut queries.list_sources);
             return outcome;
         }
 

@@ -171,3 +171,24 @@ async fn refusal_fetches_the_list_with_the_version_of_an_edited_network_file() {
     listed.stop_peers(2..8);
     listed.expect_peers(8..16).await;
 }
+
+/// One peer of 24 is on the heavier side of a partition.
+#[tokio::test(start_paused = true)]
+async fn heavier_peer_that_has_named_its_list_version_is_not_forgotten() {
+    let fork = build_prover(build_branch("fork", TIP_HEIGHT - 120, TIP_HEIGHT - 70));
+    for build_options in TRANSPORTS {
+        let mut contact_count = 0;
+        for _ in 0..60 {
+            let listed = ListedNetwork::new_with_hellos(24);
+            listed.publish_list(5, 0..24);
+            let (network, heavier) = (&listed.network, &listed.network.peers[0]);
+            network.peers[1..].iter().for_each(|peer| peer.set_prover(&fork));
+            let tip = expect_verified(&network.open_with_options(build_options(network))).await.tip;
+            if !heavier.datagrams.lock().unwrap().is_empty() || !heavier.requests.lock().unwrap().is_empty() {
+                contact_count += 1;
+                assert_eq!(tip.height, TIP_HEIGHT, "T101");
+            }
+        }
+        assert!(contact_count > 0);
+    }
+}

@@ -214,6 +214,33 @@ async fn heavier_down_peer_is_not_taken_for_dead_after_a_restart() {
     assert!(event_count.load(Ordering::Relaxed) >= 2, "the sync has not restarted");
 }
 
+/// The sync restarts during the audit, and draws another order of that peer's three machines.
+#[tokio::test(start_paused = true)]
+async fn heavier_replica_is_asked_again_after_a_restart() {
+    for _ in 0..24 {
+        let mut network = create_network(24);
+        (0..2).for_each(|_| network.add_replica(0));
+        network.set_round_trip(ROUND_TRIP);
+        network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 120, TIP_HEIGHT - 70)));
+        network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT));
+        for monitor in &network.peers[24..27] {
+            monitor.marks.lock().unwrap().down = vec![shorten_key(&network.network_file.peers[0].key)];
+        }
+        let (client, data_count) = (Arc::new(network.open_client()), Arc::new(AtomicUsize::new(0)));
+        let (shared_client, shared_count) = (Arc::downgrade(&client), data_count.clone());
+        network.peers[0].set_datagram_filter(move |request, reply| {
+            if matches!(request, DatagramRequest::Data { .. })
+                && shared_count.fetch_add(1, Ordering::Relaxed) == 0
+            {
+                shared_client.upgrade()?.notify_network_change();
+            }
+            Some(reply)
+        });
+        assert_main_tip(&client.sync(TIMEOUT).await.unwrap(), TIP_HEIGHT);
+        assert!(data_count.load(Ordering::Relaxed) > 0, "the sync has not restarted");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn draw_of_only_hostile_peers_is_widened_to_an_honest_one() {
     let (network, fork) =

@@ -36,15 +36,27 @@ impl Verifier {
         }
     }
 
-    /// The same for a machine that has answered before this sync, at each of its listed addresses.
-    pub fn inherit_heard_machine(&mut self, HeardMachine { key, replica, tip }: HeardMachine) {
-        for peer in 0..self.evidence.peers.len() {
-            let node = &self.evidence.peers[peer];
-            if node.candidate.key == key {
-                self.record_answering_machine(
-                    Endpoint { peer, replica: replica.min(node.windows.len() - 1) },
-                    Some(tip),
-                );
+    /// The same for the `machines` that have answered before this sync. Any machine of such a key may be the one, so each gets the
+    /// key's heaviest tip, also if a lookup adds it later.
+    pub fn inherit_heard_machines(&mut self, machines: Vec<HeardMachine>) {
+        self.evidence.inherited_machines = machines;
+        (0..self.evidence.peers.len()).for_each(|peer| self.share_inherited_tip(PeerIndex(peer), 0));
+    }
+
+    /// Gives the inherited tip of `peer` to its machines from `first_replica` on.
+    pub(super) fn share_inherited_tip(&mut self, PeerIndex(peer): PeerIndex, first_replica: usize) {
+        let node = &self.evidence.peers[peer];
+        let machines =
+            self.evidence.inherited_machines.iter().filter(|heard| heard.key == node.candidate.key);
+        // The winner needs no audit against an unready tip, so a lighter ready one keeps that duty.
+        let merge_tips = |own: StatedTip, other: StatedTip| StatedTip {
+            is_ready: own.is_ready || other.is_ready,
+            ..std::cmp::max_by_key(own, other, |tip| tip.work)
+        };
+        let tip = machines.clone().filter_map(|heard| heard.tip).reduce(merge_tips);
+        if machines.count() > 0 {
+            for replica in first_replica..node.windows.len() {
+                self.record_answering_machine(Endpoint { peer, replica }, tip);
             }
         }
     }
