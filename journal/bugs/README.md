@@ -302,6 +302,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [l30-l34-gaps-under-single-events](l30-l34-gaps-under-single-events.md) | L30 to L34: gaps that single events and further seeds show (open) |
 | [l30-relay-without-a-recent-reply](l30-relay-without-a-recent-reply.md) | L30, L31: a relay marked no claim as pending at the start of a surge |
 | [l34-delisted-peer-is-not-relayed](l34-delisted-peer-is-not-relayed.md) | L34: a list that removed a peer sent every old wallet to it |
+| [l17-retry-loses-ticket](l17-retry-loses-ticket.md) | L17: a retry lost its ticket if the entry's name had several machines |
 | [l51-list-reaches-entries-late](l51-list-reaches-entries-late.md) | L51: entries and monitors got a new list seconds after the peers |
 | [l55-list-connections-collapse-entries](l55-list-connections-collapse-entries.md) | L55: the connections for a new list collapsed the entries |
 | [l40-deferral-avalanche](l40-deferral-avalanche.md) | L40: deferred tickets caused more deferrals, on all nodes |

@@ -1,6 +1,7 @@
 //! Cookies, tickets and hellos: what each machine has said about when it serves the client. None of it is authenticated.
 
 use std::{
+    net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -49,11 +50,54 @@ impl TimedCookie {
 /// A ticket stays until it is used, so that a retry keeps its position in the queue. Any other cookie would link two calls,
 /// and ends with its own.
 #[derive(Clone, Debug, Default)]
-pub struct Tickets(Arc<Mutex<LiteMap<(PublicKey, usize), TimedCookie>>>);
+pub struct Tickets {
+    cookies: Arc<Mutex<LiteMap<(PublicKey, usize), TimedCookie>>>,
+    names: Arc<Mutex<Vec<ResolvedName>>>,
+}
+
+/// A key that is listed by one name, and the machines of its last lookup by replica.
+type ResolvedName = (PublicKey, Vec<SocketAddr>);
 
 impl Tickets {
     fn lock_cookies(&self) -> MutexGuard<'_, LiteMap<(PublicKey, usize), TimedCookie>> {
-        self.0.lock().expect("no holder of the lock can panic")
+        self.cookies.lock().expect("no holder of the lock can panic")
+    }
+
+    fn lock_names(&self) -> MutexGuard<'_, Vec<ResolvedName>> {
+        self.names.lock().expect("no holder of the lock can panic")
+    }
+
+    /// Makes the machine with the earliest ticket of each name its replica 0. A new driver knows no other before its lookup.
+    pub fn renumber_replicas(&self) {
+        let (mut names, mut cookies) = (self.lock_names(), self.lock_cookies());
+        for (key, addresses) in names.iter_mut() {
+            let machines =
+                cookies.iter().filter(|((own, replica), _)| own == key && *replica < addresses.len());
+            let earliest = machines.min_by_key(|(_, own)| (!own.is_unused_ticket, own.due_time));
+            if let Some((&(_, replica), &cookie)) = earliest {
+                addresses.swap(0, replica);
+                cookies.retain(|(own, _), _| own != key);
+                cookies.insert((*key, 0), cookie);
+            }
+        }
+    }
+
+    /// Takes the `addresses` of the only name of `key`, by replica. While one of them has a cookie, they get their last order.
+    ///
+    /// A lookup can return a part of the machines. That with the cookie then replaces one of an entry, and never one of a peer.
+    pub fn sort_replicas(&self, key: PublicKey, is_entry: bool, addresses: &mut [SocketAddr]) {
+        let mut names = self.lock_names();
+        let earlier = names.extract_if(.., |(own, _)| *own == key).next();
+        if let Some((_, order)) = earlier.filter(|_| self.lock_cookies().keys().any(|(own, _)| *own == key)) {
+            if let Some(last) =
+                addresses.len().checked_sub(1).filter(|_| is_entry && !addresses.contains(&order[0]))
+            {
+                addresses[last] = order[0];
+            }
+            addresses
+                .sort_by_key(|address| order.iter().position(|own| own == address).unwrap_or(usize::MAX));
+        }
+        names.extend((addresses.len() > 1).then(|| (key, addresses.to_vec())));
     }
 
     pub(super) fn remove_used_cookies(&self) {

@@ -96,7 +96,8 @@ struct Usage {
 pub struct TrafficBudget {
     usage: Arc<Mutex<Usage>>,
     pub(crate) bucket: Bucket,
-    pub(super) tickets: Tickets,
+    /// Those of the client.
+    pub tickets: Tickets,
     /// The reading of the client's clock at which the driver's time is zero.
     pub(crate) start_time: Duration,
 }

@@ -15,7 +15,10 @@ use std::{
 };
 
 use futures_util::{FutureExt, future::BoxFuture};
-use superblock_client_core::sync::{Action, Candidate, Endpoint};
+use superblock_client_core::{
+    Tickets,
+    sync::{Action, Candidate, Endpoint},
+};
 use superblock_net::dial::{HostAddresses, resolve_routes};
 use superblock_wire::{EntryAddress, Host, PeerAddress, WebSocketTarget};
 use tokio::time::{sleep, timeout};
@@ -290,7 +293,12 @@ impl Directory {
     }
 
     /// Returns a lookup that has ended. Its first address is that of its endpoint, and each other one is a new replica.
-    pub(super) fn poll_lookups(&mut self, context: &mut Context<'_>) -> Poll<LookupResult> {
+    pub(super) fn poll_lookups(
+        &mut self,
+        context: &mut Context<'_>,
+        tickets: &Tickets,
+        entry_indexes: &Range<usize>,
+    ) -> Poll<LookupResult> {
         let ended = self.lookups.iter_mut().find_map(|(endpoint, lookup)| {
             let Poll::Ready(result) = lookup.addresses.poll_unpin(context) else { return None };
             Some((*endpoint, result))
@@ -298,10 +306,17 @@ impl Directory {
         let Some((endpoint, result)) = ended else { return Poll::Pending };
         let Lookup { actions, is_reported, .. } = self.lookups.remove(&endpoint).expect("it was just polled");
         let replicas = &mut self.peers[endpoint.peer];
-        let replica = &mut replicas[endpoint.replica];
+        let (is_only_name, replica) = (replicas.len() == 1, &mut replicas[endpoint.replica]);
         let is_reported = is_reported || replica.lookup_error.is_some();
         let has_new_machine = match result {
             Ok(HostAddresses { mut addresses, unrouted_addresses, partial_error }) => {
+                if is_only_name && partial_error.is_none() {
+                    tickets.sort_replicas(
+                        replica.listed.key,
+                        entry_indexes.contains(&endpoint.peer),
+                        &mut addresses,
+                    );
+                }
                 let first_address = addresses[0];
                 addresses.retain(|address| !replica.partial_addresses.contains(address));
                 if partial_error.is_some() {

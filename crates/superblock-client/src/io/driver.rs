@@ -120,7 +120,9 @@ impl Session {
         context: &mut Context<'_>,
         get_read_limit: impl Fn(ConnectionId) -> usize,
     ) -> Option<Event> {
-        while let Poll::Ready(result) = self.directory.poll_lookups(context) {
+        while let Poll::Ready(result) =
+            self.directory.poll_lookups(context, &self.budget.tickets, &self.role_indexes[1])
+        {
             self.finish_lookup(result);
         }
         let is_pending = self.directory.has_pending_lookup();

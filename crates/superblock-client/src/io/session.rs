@@ -119,6 +119,7 @@ impl Session {
 
     /// Lets a new session share the `budget` and the tickets of its call.
     pub fn with_budget(self, budget: TrafficBudget) -> Self {
+        budget.tickets.renumber_replicas();
         Self { budget, ..self }
     }
 

@@ -1,11 +1,17 @@
 //! Calls that busy nodes tell to wait.
 
 use std::{
+    io,
+    net::SocketAddr,
     sync::{Arc, Mutex, atomic::Ordering},
+    task::{Context, Poll},
     time::Duration,
 };
 
-use superblock_client::{Client, ClientOptions, PaymentStatus, Phase, Progress, SendStatus, UndecidedReason};
+use superblock_client::{
+    Client, ClientOptions, DatagramSocket, PaymentStatus, PeerAddress, Phase, Progress, SendStatus,
+    UndecidedReason,
+};
 use superblock_wire::{Request, Response, datagram::DatagramRequest};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -233,6 +239,59 @@ async fn overloaded_sync_refuses_at_once_and_its_retry_keeps_the_ticket() {
         assert!(report.result.is_ok() && report.elapsed < SECOND, "{report:?}");
         assert_eq!(count_hellos(&network), hello_count);
     }
+}
+
+/// Records the target of each datagram.
+struct RecordingSocket(Box<dyn DatagramSocket>, Arc<Mutex<Vec<PeerAddress>>>);
+
+impl DatagramSocket for RecordingSocket {
+    fn send_datagram(&mut self, address: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
+        self.1.lock().unwrap().push(address.clone());
+        self.0.send_datagram(address, datagram)
+    }
+
+    fn poll_datagram(&mut self, context: &mut Context<'_>) -> Poll<(SocketAddr, Vec<u8>)> {
+        self.0.poll_datagram(context)
+    }
+}
+
+/// Each lookup uses 8 of the name's 32 machines, in random order. Lookups run on a thread, so this needs the real clock.
+#[tokio::test]
+async fn retry_returns_its_ticket_to_the_same_machine_of_an_entry_name() {
+    let mut retry_count = 0;
+    for _ in 0..50 {
+        let mut network = create_network();
+        let entry = network.network_file.peers.pop().unwrap();
+        network.network_file.roles.entries =
+            vec![PeerAddress { host: "entry.test".parse().unwrap(), ..entry }.into()];
+        set_wait(&network.peers, 5 * WAIT);
+        set_wait(&network.peers[23..], 3 * WAIT);
+        let (mut options, targets) = (network.build_options(), Arc::new(Mutex::new(Vec::new())));
+        let (create_socket, shared_targets) = (options.environment.datagram_socket.unwrap(), targets.clone());
+        options.environment.datagram_socket =
+            Some(Arc::new(move || Box::new(RecordingSocket(create_socket(), shared_targets.clone()))));
+        options.environment.dialer = None;
+        options.environment.resolver =
+            Arc::new(|_| Ok((1..=32).map(|byte| [127, 0, 0, byte].into()).collect()));
+        let client = network.open_with_options(options);
+        // After a slow lookup, only the peers have given tickets.
+        let report = client.sync(TIMEOUT).await.unwrap();
+        if report.result != Err(UndecidedReason::Overloaded) || report.retry_after > Some(3 * WAIT) {
+            continue;
+        }
+        network.clock.suspend_for(3 * WAIT.as_secs() + 1);
+        set_wait(&network.peers, Duration::ZERO);
+        let issuers = std::mem::take(&mut *targets.lock().unwrap());
+        assert!(client.sync(TIMEOUT).await.unwrap().result.is_ok());
+        if let Some(target) = targets.lock().unwrap().iter().find(|target| target.key == entry.key) {
+            assert!(issuers.contains(target), "{:?} has issued no ticket", target.host);
+            retry_count += 1;
+        }
+        if retry_count == 5 {
+            return;
+        }
+    }
+    panic!("only {retry_count} of 50 retries have asked the entry");
 }
 
 #[tokio::test(start_paused = true)]
