@@ -370,6 +370,21 @@ fn an_honest_peer_against_a_fork_is_not_named_for_its_ticket() {
     }
 }
 
+/// Each node has booked too much, so its first ticket is due in the middle of its queue.
+#[test]
+#[should_panic(expected = "K17: ")]
+fn the_advised_retry_follows_a_further_deferral() {
+    let queue_end = Duration::from_secs(110);
+    let peer = SimulatedPeer::from_queue(&HONEST, move |now, stage| {
+        queue_end.saturating_sub(now) / if stage == AdmissionStage::DueTicket { 1 } else { 2 }
+    });
+    for record in run_syncs(vec![peer; LIST_LENGTH], 4, |_| {}) {
+        assert_refuses(&record, "overloaded");
+        let retry_time = record.elapsed + record.outcome.retry_after.unwrap();
+        assert!(retry_time >= queue_end, "K17: retry_time is {retry_time:?}, expected {queue_end:?}");
+    }
+}
+
 #[test]
 fn a_sync_whose_entry_dies_during_its_wait_draws_with_the_marks() {
     let dying_peer = build_queueing_peer(15).add_outage(Duration::from_secs(5)..Duration::MAX);

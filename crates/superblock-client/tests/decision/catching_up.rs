@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use superblock_proof::Prover;
 use superblock_responder::TipSource;
 use superblock_simulator::{SimulatedPeer, SyncSetup};
@@ -88,4 +89,21 @@ fn catching_up_peers_that_know_of_a_new_block_do_not_spend_the_header_budget() {
             }
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "T62: ")]
+fn two_ready_peers_among_many_that_catch_up_suffice() {
+    let downloading = (0..32).map(|peer| create_downloading_peer(25_000 - 700 * peer, &HONEST, true));
+    let peers = Vec::from_iter(downloading.chain(list_peers(&HONEST, 2)));
+    let mut refused_seeds = Vec::new();
+    for seed in 0..200 {
+        let mut setup = SyncSetup { seed, ..create_setup(&HONEST, peers.clone()) };
+        setup.peers.shuffle(&mut StdRng::seed_from_u64(seed));
+        match setup.run_sync().outcome.result {
+            Ok(chain) => assert_eq!(chain.tip(), HONEST.tip(), "seed {seed}"),
+            Err(reason) => refused_seeds.extend((reason.get_code() == "header_budget").then_some(seed)),
+        }
+    }
+    assert!(refused_seeds.is_empty(), "T62: the seeds {refused_seeds:?} spent the header budget");
 }

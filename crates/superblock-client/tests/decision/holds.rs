@@ -197,6 +197,40 @@ fn control_requests_go_to_the_peers_and_need_no_connect() {
     }
 }
 
+/// They are not admitted, and a third of all syncs send them.
+#[test]
+#[should_panic(expected = "L19: ")]
+fn a_crashed_peer_causes_no_request_to_the_other_peers() {
+    let peer = SimulatedPeer::from_prover(&HONEST).add_partition(FAULT_TIME..to_duration(100_000));
+    let records = run_syncs(&[peer], &vec![create_busy_node(); 3]);
+    records.iter().for_each(assert_adopts_honest_tip);
+    let request_count: usize = records.iter().map(|record| count_requests(&record.peers[1..])).sum();
+    assert_eq!(request_count, 0, "L19: the other peers got requests");
+}
+
+/// A relayed claim has no known tips. The requests for those fill the peer's link, and it then looks like a crashed one.
+#[test]
+#[should_panic(expected = "L35: ")]
+fn a_draining_peer_is_asked_only_through_the_entries() {
+    let records = run_syncs(&[SimulatedPeer::from_syncing_prover(&HONEST)], &vec![create_busy_node(); 3]);
+    records.iter().for_each(assert_adopts_honest_tip);
+    let request_count: usize = records.iter().map(|record| count_requests(&record.peers)).sum();
+    assert!(request_count <= records.len(), "request_count is {request_count}, above its ceiling");
+    assert_eq!(request_count, 0, "L35: the draining peer got requests");
+}
+
+/// The window of the dead machine protects an honest one that is merely slow.
+#[test]
+#[should_panic(expected = "L15: ")]
+fn a_dead_replica_does_not_delay_a_sync() {
+    let peer = SimulatedPeer { replicas: list_silent_peers(1), ..SimulatedPeer::from_prover(&HONEST) };
+    let records = run_syncs(&[peer], &[]);
+    records.iter().for_each(assert_adopts_honest_tip);
+    records.iter().for_each(|record| assert_ends_within(record, 6000));
+    let longest_time = records.iter().map(|record| record.elapsed).max().unwrap();
+    assert!(longest_time <= to_duration(2000), "L15: longest_time is {longest_time:?}, expected at most 2 s");
+}
+
 /// The entry and the monitors are on the lighter side of a partition, and the only heavier peer is drawn.
 #[test]
 fn an_outage_of_every_path_but_that_to_the_entry_closes_no_window() {
