@@ -73,6 +73,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [load-and-scenarios](load-and-scenarios.md) | Load generator and scenario timeline | |
 | [million-syncs](million-syncs.md) | A million syncs that finish | |
 | [miner-evidence](miner-evidence.md) | When a miner may extend an old tip | |
+| [pending-headers](pending-headers.md) | How a miner learns of a chain that its peer still downloads | |
 | [monitor-mark-durations](monitor-mark-durations.md) | Which offences earn a long mark | |
 | [monitor-marks](monitor-marks.md) | Monitors: probes, marks and complaints | |
 | [monitors](monitors.md) | Monitors: the wallet's side | |

@@ -19,8 +19,6 @@ Each has a regression test here. `cargo test --workspace NAME` runs one.
 
 ## Leads from a reading of cafbdbea
 
-A model that wrote none of the code suspects these. None has been reproduced.
+A model that wrote none of the code suspects this. It has not been reproduced.
 
-- A stopped miner does not refresh `claim_times`, so it can resume before the proof of a peer that has just finished its download.
 - A forged datagram with an old list from a listed entry's address counts as that entry's failure, and delays a new list by a minute.
-- On a nearly full disk, a crash during the second write of replaced transactions can overwrite some that the first has saved.

@@ -13,7 +13,7 @@ The miner asks whether its disk is known to be old. `restore` leaves the empty f
 
 | miner with an old tip | needs, or else `trusted_tip` | with one dead node of three |
 |---|---|---|
-| restored | every voter | waits for the operator, who has just run `restore` |
+| restored, or has lacked over k old blocks | every address of every voter | waits for the operator, who has just run `restore` |
 | not restored | over half of the voters, itself included if listed, and 60 s for the rest | mines after 64 s |
 | without known peers | the blocks of a peer that was ready, with more work, when it dialed, and every peer which that one knows | |
 

@@ -204,6 +204,10 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [n69-slow-stop](n69-slow-stop.md) | N69: SIGTERM had no deadline |
 | [n70-reserved-file-loses-replaced-transactions](n70-reserved-file-loses-replaced-transactions.md) | N70: on a nearly full disk, a stop or a restart lost the transactions of replaced blocks |
 | [n71-stalled-peers-stop-miner](n71-stalled-peers-stop-miner.md) | N71: a download that its peers could never finish stopped a miner for ever |
+| [n72-claim-wait-used-up](n72-claim-wait-used-up.md) | N72: a stopped miner resumed before the proof of a finished download |
+| [n73-reserved-file-and-journal-lose-transactions](n73-reserved-file-and-journal-lose-transactions.md) | N73: five ways to lose the transactions of replaced blocks or of wallets |
+| [n74-forks-exceed-memory](n74-forks-exceed-memory.md) | N74: concurrent forks exceeded the stated memory |
+| [n75-posts-take-all-threads](n75-posts-take-all-threads.md) | N75: a backlog of POSTs stopped a node's blocks |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
 | [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |
@@ -283,7 +287,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [k17-false-retry-time](k17-false-retry-time.md) | K17: `retry_after_ms` was a hostile entry's 900 s |
 | [k18-honest-peers-get-long-marks](k18-honest-peers-get-long-marks.md) | K18: honest peers get marks of 10 minutes |
 | [k20-names-deadlock-joint-start](k20-names-deadlock-joint-start.md) | K20: over 32 health-gated names deadlocked a joint start |
-| [k24-fork-fills-disk](k24-fork-fills-disk.md) | K24: one heavier fork has no bound but the disk |
+| [k24-fork-fills-disk](k24-fork-fills-disk.md) | K24: a heavier fork that did not fit stopped the node |
 | [k25-monitors-as-a-trusted-majority](k25-monitors-as-a-trusted-majority.md) | K25: what control of the monitors gives |
 | [k26-evasions-of-marks](k26-evasions-of-marks.md) | K26: further evasions of marks |
 | [k27-any-certificate](k27-any-certificate.md) | K27: `wss://` accepts any certificate, and the manual did not say so |

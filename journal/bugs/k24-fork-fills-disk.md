@@ -1,10 +1,16 @@
-# K24: one heavier fork has no bound but the disk
+# K24: a heavier fork that did not fit stopped the node
 
-Found by a model that read the journal and wrote none of the node. Examined by reading, and not changed.
+Found by a model that read the journal and wrote none of the node.
 
-A node writes a fork's blocks only after its headers have shown more work than the stored chain. If they do not fit, the write fails and the node stops. It loses no saved block, and its next start removes the staged files.
+**Symptom.** The write of the fork's segments failed, and the node exited, at each start again. Wallets then heard nothing of the heavier chain from it.
 
-**No bound exists.** The heaviest chain must be stored whole, and a reorg may have any depth, so any limit below the disk refuses some valid heaviest chain. Whoever can mine such a fork can fill the disk with a plain extension too.
+**Cause.** Every failed write failed the store, although no log names a fork's unfinished files.
 
-**Discarding the fork and running on was rejected.** The node would download it again without end. Only repeated blocks would arrive, so after 5 minutes its miner would extend the lighter chain, and could
-[reverse the fork's stable payments](n50-unready-miner-overtakes.md). A node that cannot store the heaviest chain is safer stopped.
+**No bound exists.** The heaviest chain must be stored whole, and a reorg may have any depth, so any limit below the disk refuses some valid heaviest chain.
+
+**Fix.** A full disk fails only the fork. The node removes its files, reports `disk_full`, and downloads it again after 30 s. Its proof keeps the node unready, and is named to wallets.
+Running on had been rejected, because repeated blocks let a miner resume after 5 minutes and [overtake the fork](n50-unready-miner-overtakes.md). So each such failure makes the blocks count as new.
+
+**Tests.** `a_fork_that_does_not_fit_keeps_the_node_unready_and_is_adopted_once_space_is_free`, `fork_that_does_not_fit_on_the_disk_stops_a_miner_although_its_blocks_are_repeated`.
+
+**Cost.** The repeated download, which fills the disk for a moment. Another write that fails in that moment still stops the node, as does a full disk during a commit or a plain extension.

@@ -44,3 +44,6 @@ Take a node whose blocks are from a clock that was 8 hours fast, with correct se
 In the first history it must serve the seeds' chain, as `chain_from_a_wrong_clock_is_not_vouched_for_and_is_removed_once_the_seeds_reject_it` requires. Otherwise one wrong clock keeps it unready, and the wallets that hear it refuse, until the
 clock reaches the blocks. The machine's uptime does not separate the two, because both have one step back by 8 hours.
 `node_vouches_for_no_less_work_than_it_has_saved_while_all_clocks_are_slow` reproduces the second history, as an expected failure.
+
+A wallet's clock is a third input, but decides nothing either. If the node named the kept chain with its timestamp, a wallet that ignored it as a future one would adopt less work whenever its own clock is slow too.
+One that refused instead would do so until the clock reaches the blocks, which is the outage that the removal ends. The first would protect wallets with a correct clock, needs a new field in the claim, and was not built.

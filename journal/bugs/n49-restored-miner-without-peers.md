@@ -51,3 +51,19 @@ Found by a model that tested them and wrote none of them.
 
 **Still open.** A new copy of the history, a snapshot of the block device, and a copy from the last minute of a run show nothing. Expected failure:
 `miner_that_is_installed_again_from_the_history_awaits_the_peer_that_has_its_blocks`. A witness of 0.5.0 names no peer, and still releases a miner that knows none.
+
+## Four more reversals
+
+The first was found by reading the rules. Models that tested the tools and the clients' records, and wrote none of the node, found the others.
+
+| symptom | cause | fix | test |
+|---|---|---|---|
+| A miner from the history took a lagging peer's 36 blocks, and then voted for them. | Only files showed that a directory was outdated. | A miner that downloads over k blocks and still has an old tip marks its directory. A smaller lag is normal beside another miner. | `miner_that_has_taken_over_k_old_blocks_from_a_peer_awaits_every_voter` |
+| A miner that started in a copy of a backup reversed a payment with 34 confirmations. | The store removed the manifest, and nothing marked the directory. | The node marks it first. | `miner_that_starts_in_a_copied_backup_awaits_every_voter` |
+| So did one whose directory was overwritten with a copy from 0.5.0. | That copy has no `last-start.json`, so the present one stayed. | The record has the tip's work, which the chain must reach. | `chain_with_less_work_than_the_record_is_marked` |
+| A restored miner did not wait for a listed replica of a peer, or of itself. | It counted keys, and skipped its own. | It awaits each listed address. Those of its own key count if there are several, and it answers one of them itself. | `restored_miner_awaits_every_listed_replica` |
+
+**Cost.** If two miners return from a long outage beside a dead node, and one lags by over k blocks, both can wait for the operator. A listed address that the miner cannot reach, as of another IP version,
+delays it by 60 s, and a restored one until `trusted_tip`.
+
+**Still open.** One answer stands for all machines behind a name. A plain copy of a directory of 0.5.0 in an empty one has the files of an upgrade.

@@ -36,11 +36,22 @@ still stop nobody for over 5 minutes. The miner is unready while a listed peer n
 | Read the known tips that the peer names to wallets. | Repeated blocks renew them without end. |
 | Stop for any listed peer's answer. | It is unproved, so one hostile peer would stop every miner. |
 | Stop for most outbound peers' answers. | With 7 hostile peers of 24, 2% of the draws of 8 have a hostile majority. |
-| Forward the audit to the peer's source, or serve the validated headers. | It would close the rest, and needs a second chain in the responder. Not tried. |
+| Forward the audit to the peer's source, or serve the validated headers. | It needs a second chain in the responder. It was added later, as the next section describes. |
 
 **Tests.** `miner_mines_nothing_while_its_only_peer_downloads_a_heavier_fork`, `miner_stops_while_all_its_peers_catch_up_with_another_chain`.
 
 **Cost.** A hostile listed peer stops a miner whose other outbound peers are all dead, drained or catching up.
 
-**Still open.** One supporter that reaches no node of the heavier side keeps the miner going, and nodes of 0.5.0 give no answer.
-Expected failure: `miner_stops_while_one_peer_catches_up_with_another_chain_and_one_supports_its_tip`.
+## One supporter
+
+That report is unproved, so one supporter that reached no node of the heavier side kept the miner going.
+
+**Fix.** A node keeps the validated headers of the heaviest chain that it downloads, and a miner validates them, from any peer. [The options](../pending-headers.md) have the reasons.
+
+**Tests.** `miner_with_a_supporter_mines_nothing_while_another_peer_downloads_a_heavier_fork` timed out without it. `miner_stops_while_one_peer_catches_up_with_another_chain_and_one_supports_its_tip`,
+`false_progress_of_a_peer_stops_a_miner_for_one_delay_per_block`.
+
+**Cost.** Up to 12 MiB at the downloading node, and one copy of the headers for each such peer of a miner.
+
+**Still open.** The miner learns nothing from a node that is not its peer, runs 0.5.0, or has only an audit so far. Nor from one that needs over 2^18 unstored headers to exceed the miner's work.
+Expected failure: `miner_with_a_supporter_stops_before_its_peer_has_the_headers_of_a_heavier_chain`.

@@ -10,5 +10,7 @@ Found by a model that tested the fix of [N50](n50-unready-miner-overtakes.md) an
 
 **Test.** `miner_continues_once_the_download_of_its_peers_has_stalled_but_awaits_a_finished_one`.
 
-**Still open.** A miner that restarts or loses all its connections meanwhile needs a supporter or `trusted_tip`, as it did before it asked its peers.
-Expected failure: `starting_miner_mines_once_the_download_of_its_peers_has_stalled`.
+A miner that restarted meanwhile still needed a supporter. It now [validates its peers' headers](../pending-headers.md), and so has the proof itself.
+Test: `starting_miner_mines_once_the_download_of_its_peers_has_stalled`.
+
+**Still open.** Peers that have only an audit, and never get the headers, cannot prove the chain. Expected failure: `starting_miner_mines_once_a_download_without_headers_has_stalled`.

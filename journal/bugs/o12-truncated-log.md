@@ -23,3 +23,10 @@ and the other files can be the same too. That copy is valid, so no check of the 
 
 **A failed attempt.** Commit 8124443 refused every copy without a recorded length, which passes the expected failure. But it called each intact backup of an earlier release corrupt, and each copy of a generated history.
 Its remedy recorded the present length, and so accepted a truncated log too. The controls of `backup_without_key_verifies` and `restore_forgets_key_rotation` failed, and it was undone.
+
+**Other formats.** The argument above holds for a log that only grows. Two that do not were rejected without a trial, because each rewrites flushed bytes of the only file that names the chain.
+
+| option | why not |
+|---|---|
+| The first frame holds the log's length. | A torn update of its two copies loses the whole chain. `tar` reads the size before the bytes, so some valid copies would fail. |
+| An empty last frame, which the next commit overwrites. | A reader beside a running node can get that frame and later ones, and so miss a commit between them. |

@@ -11,18 +11,28 @@ use tokio::{
 };
 
 use crate::{
-    NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, TipState, pool::Recovery,
-    proof_cache::ProofCache,
+    NodeEvent, NodeHandle, NodeInbox, Problem, Reorg, Snapshot, TipState, peer::protocol::PendingChain,
+    pool::Recovery, proof_cache::ProofCache, sync::PendingHeaders,
 };
 
-/// Longer than the pause between two attempts at a repair or a merge.
-const DISK_FULL_DURATION: Duration = Duration::from_secs(6);
+/// With [`get_retry_delay`], longer than the pause between two attempts at a repair or a merge.
+const DISK_FULL_DURATION: Duration = Duration::from_secs(5);
+
+/// Returns the time after which a download that `error` has ended is repeated. A fork that does not fit would fill the link.
+pub(crate) fn get_retry_delay(error: &StoreError) -> Duration {
+    Duration::from_secs(if matches!(error, StoreError::NoSpaceForFork { .. }) { 30 } else { 1 })
+}
 
 /// Returns whether `view` holds the block with `hash` at `height`. A block that damage prevents from being
 /// extended counts as absent, so that a heavier chain can replace a damaged branch that no peer can repair.
 pub(crate) fn contains_block(view: &StoreView, height: u64, hash: Hash) -> bool {
     view.read_record(height).is_ok_and(|record| record.hash == hash)
         && (!view.is_in_damaged_segment(height) || ChainState::load(view, height).is_ok())
+}
+
+/// Returns whether a reorg has removed the block with `hash` at `height` from the chain of `view`. Damage shows no reorg.
+pub(crate) fn is_replaced(view: &StoreView, height: u64, hash: Hash) -> bool {
+    height > view.tip_height() || view.read_record(height).is_ok_and(|record| record.hash != hash)
 }
 
 /// The store with its published snapshot. Methods that write block the calling thread.
@@ -32,14 +42,15 @@ pub(crate) struct ChainService {
     pub handle: NodeHandle,
     /// The tip on which the node may mine although it is not ready.
     pub unready_mining_tip: watch::Sender<Option<BlockReference>>,
-    /// The proved work of the distant chain whose download advances, or 0.
-    pub pending_work: Mutex<Work>,
+    /// The heaviest distant chain, without its `range`.
+    pub pending_chain: Mutex<Option<PendingChain>>,
+    pub pending_headers: Mutex<PendingHeaders>,
     proof_cache: ProofCache,
     /// Makes the fork choice, the flush and the publication one step.
     commit_lock: Mutex<()>,
     /// Orders readiness changes and new snapshots without waiting for the disk.
     publish_lock: Mutex<()>,
-    /// When maintenance last lacked disk space.
+    /// When each problem of a job that lacked disk space ends.
     disk_problem_times: Mutex<Vec<(Problem, Instant)>>,
     /// Declared after `store`, so that the receiver sees it close once the directory is unlocked.
     failures: mpsc::Sender<String>,
@@ -164,7 +175,8 @@ impl ChainService {
             directory,
             handle,
             unready_mining_tip: watch::Sender::default(),
-            pending_work: Mutex::default(),
+            pending_chain: Mutex::default(),
+            pending_headers: Mutex::default(),
             proof_cache,
             commit_lock: Mutex::new(()),
             publish_lock: Mutex::new(()),
@@ -188,7 +200,13 @@ impl ChainService {
     /// Returns an empty branch on the block with `hash` at `height`.
     pub fn begin_branch(self: &Arc<Self>, height: u64, hash: Hash) -> Result<StagedBranch, StoreError> {
         match self.store.begin_branch(height) {
-            Ok(branch) if branch.fork().hash == hash => Ok(StagedBranch { branch, service: self.clone() }),
+            Ok(mut branch) if branch.fork().hash == hash => {
+                // Without a fork's files there is space to go on, and to tell wallets of its work.
+                if height < self.store.view().tip_height() {
+                    branch.tolerate_full_disk();
+                }
+                Ok(StagedBranch { branch, service: self.clone() })
+            }
             Ok(_) | Err(StoreError::Read(ReadError::AboveTip { .. })) => {
                 Err(StoreError::StaleBranch { height, hash })
             }
@@ -379,15 +397,17 @@ impl ChainService {
     /// Clears each problem of [`Self::report_disk_problem`] once no job reports it any more.
     pub fn expire_disk_problem(&self) {
         let mut times = self.disk_problem_times.lock();
-        for (problem, _) in times.extract_if(.., |(_, time)| time.elapsed() > DISK_FULL_DURATION) {
+        for (problem, _) in times.extract_if(.., |(_, time)| Instant::now() > *time) {
             self.handle.problems().clear_problem(problem);
         }
     }
 
     fn report_disk_problem(&self, problem: Problem, error: &StoreError) {
         let mut times = self.disk_problem_times.lock();
-        times.retain(|(other, _)| *other != problem);
-        times.push((problem, Instant::now()));
+        let end_time = Instant::now() + get_retry_delay(error) + DISK_FULL_DURATION;
+        let old_times = times.extract_if(.., |(other, _)| *other == problem).map(|(_, time)| time);
+        let end_time = old_times.fold(end_time, Instant::max);
+        times.push((problem, end_time));
         self.handle.problems().report_problem(problem, error);
     }
 
@@ -398,7 +418,9 @@ impl ChainService {
             StoreError::Io { .. } | StoreError::Failed { .. } => {
                 drop(self.failures.try_send(error.to_string()))
             }
-            StoreError::NoSpace { .. } => self.report_disk_problem(Problem::DiskFull, error),
+            StoreError::NoSpace { .. } | StoreError::NoSpaceForFork { .. } => {
+                self.report_disk_problem(Problem::DiskFull, error)
+            }
             StoreError::MaintenanceWrite { .. } => {
                 self.report_disk_problem(Problem::MaintenanceFailed, error)
             }

@@ -193,7 +193,8 @@ impl MockPeer {
                     && is_answering
                 {
                     let response = respond_from_chain(&*self.state.borrow().0, &request).unwrap();
-                    is_answering = (self.filter)(&request, response).map(|it| sender.send(it)).is_some();
+                    is_answering =
+                        (self.filter)(&request, response).map(|it| drop(sender.send(it))).is_some();
                 }
             }
         };

@@ -26,7 +26,7 @@ use crate::{
     peer_list::exchange_lists,
     pool::PoolFile,
     proof_cache::find_previous_network,
-    readiness::{run_watchdog, update_restore_marker},
+    readiness::{mark_backup, run_watchdog, update_restore_marker},
     server,
     server::{ServerMetrics, ServerSockets},
     sync::{SyncContext, maintain_store, record_kept_work, run_downloads},
@@ -95,8 +95,9 @@ impl Node {
     ) -> Result<Self, E> {
         config.peers.inbound_limit = fit_reserved_count(config.peers.inbound_limit);
         let (lock, consensus) = (directory_lock.clone(), config.network.consensus.clone());
-        let store =
-            run_blocking(move || Store::open_with_lock(lock, &consensus)).await.map_err(NodeError::Open)?;
+        let open_store =
+            move || mark_backup(&lock.to_directory()).and_then(|()| Store::open_with_lock(lock, &consensus));
+        let store = run_blocking(open_store).await.map_err(NodeError::Open)?;
         let (key, genesis_hash) = (config.key_pair.public_key(), config.network.genesis_hash());
         let tip = store.view().read_tip().unwrap_or(*config.network.consensus.genesis()).to_reference();
         NodeEvent::Started {

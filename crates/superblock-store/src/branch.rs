@@ -19,11 +19,26 @@ pub struct Branch {
     /// Empty once `sealer` exists.
     pub(crate) blocks: Vec<Block>,
     pub(crate) sealer: Option<Sealer>,
+    tolerates_full_disk: bool,
 }
 
 impl Branch {
     pub(crate) fn new(context: &Arc<Context>, fork: BlockRecord) -> Self {
-        Self { context: context.clone(), fork, tip: fork, byte_count: 0, blocks: Vec::new(), sealer: None }
+        Self {
+            context: context.clone(),
+            fork,
+            tip: fork,
+            byte_count: 0,
+            blocks: Vec::new(),
+            sealer: None,
+            tolerates_full_disk: false,
+        }
+    }
+
+    /// Makes a full disk fail only this empty branch while its segments are written, with [`StoreError::NoSpaceForFork`].
+    /// It must then be dropped.
+    pub fn tolerate_full_disk(&mut self) {
+        self.tolerates_full_disk = true;
     }
 
     /// Returns the last block that the branch shares with the stored chain.
@@ -63,6 +78,7 @@ impl Branch {
         self.blocks.push(block);
         if self.byte_count > self.context.limits.tail_byte_count {
             let sealer = self.sealer.insert(Sealer::new(&self.context));
+            sealer.tolerates_full_disk = self.tolerates_full_disk;
             std::mem::take(&mut self.blocks).iter().try_for_each(|block| sealer.append_block(block))?;
         }
         Ok(())

@@ -12,7 +12,7 @@ pub struct Limits {
     pub tail_byte_count: usize,
     /// The blocks per segment. Values above 2^18 act as 2^18.
     pub segment_block_count: u64,
-    /// The size of its transactions at which a segment ends early.
+    /// The size of its transactions at which a segment ends early. Concurrent branches share it, down to a sixteenth each.
     pub segment_transaction_byte_count: u64,
     /// The number of segments above which [`crate::Store::merge_segments`] acts.
     pub segment_count: usize,
@@ -35,13 +35,21 @@ pub(crate) struct Context {
     pub(crate) limits: Limits,
     /// The sum of all [`crate::space::SpaceReservation`]s.
     pub(crate) reserved_byte_count: AtomicU64,
+    /// The memory that the transactions of all unfinished segments take.
+    pub(crate) buffered_byte_count: AtomicU64,
     /// After a failed write or flush the disk's state is unknown, and a retry can report false success.
     failure: OnceLock<String>,
 }
 
 impl Context {
     pub(crate) fn new(directory: Arc<dyn Directory>, limits: Limits) -> Self {
-        Self { directory, limits, reserved_byte_count: AtomicU64::new(0), failure: OnceLock::new() }
+        Self {
+            directory,
+            limits,
+            reserved_byte_count: AtomicU64::new(0),
+            buffered_byte_count: AtomicU64::new(0),
+            failure: OnceLock::new(),
+        }
     }
 
     pub(crate) fn record_failure<T>(&self, result: Result<T, StoreError>) -> Result<T, StoreError> {

@@ -31,6 +31,8 @@ pub enum StoreError {
     Io { operation: &'static str, path: PathBuf, cause: io::Error },
     #[error("a repair, merge or index update needs {byte_count} free bytes in {directory}")]
     NoSpace { directory: PathBuf, byte_count: u64 },
+    #[error("a heavier fork does not fit into {directory}")]
+    NoSpaceForFork { directory: PathBuf },
     #[error("a repair, merge or index update cannot {operation} a new file in {directory}: {cause}")]
     MaintenanceWrite { operation: &'static str, directory: PathBuf, cause: io::Error },
     #[error("the store refuses changes after an earlier failure, until it is opened again: {cause}")]

@@ -1,6 +1,6 @@
 //! Writes a run of blocks to as many segments as the limits require.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use superblock_chain::ReadError;
 
@@ -14,6 +14,8 @@ use crate::{
 /// A writer holds its segment's transactions in memory. Repairs run beside each other and beside a catch-up, so they
 /// write smaller segments, which merges can join later.
 const REPAIR_TRANSACTION_BYTES: u64 = 16 << 20;
+/// While all writers together hold the limit for one segment, a branch ends its segments at this fraction of it.
+const SHARED_LIMIT_DIVISOR: u64 = 16;
 
 /// New segments that no log names yet. Dropping it removes their files.
 pub(crate) struct Sealer {
@@ -21,8 +23,12 @@ pub(crate) struct Sealer {
     segments: Vec<Segment>,
     writer: Option<SegmentWriter>,
     transaction_byte_limit: u64,
+    /// Its part of [`Context::buffered_byte_count`].
+    buffered_byte_count: u64,
     /// Set if no commit depends on the segments.
     reservation: Option<SpaceReservation>,
+    /// See [`crate::Branch::tolerate_full_disk`].
+    pub(crate) tolerates_full_disk: bool,
 }
 
 impl Sealer {
@@ -32,7 +38,9 @@ impl Sealer {
             segments: Vec::new(),
             writer: None,
             transaction_byte_limit: context.limits.segment_transaction_byte_count,
+            buffered_byte_count: 0,
             reservation: None,
+            tolerates_full_disk: false,
         }
     }
 
@@ -64,13 +72,28 @@ impl Sealer {
             empty => empty.insert(SegmentWriter::create(directory, block.height())?),
         };
         writer.append_block(block)?;
-        Ok(writer.block_count() >= limits.segment_block_count.min(MAXIMUM_BLOCK_COUNT)
-            || writer.count_transaction_bytes() >= self.transaction_byte_limit)
+        let (byte_count, byte_limit) = (writer.count_transaction_bytes(), self.transaction_byte_limit);
+        let is_full = writer.block_count() >= limits.segment_block_count.min(MAXIMUM_BLOCK_COUNT)
+            || byte_count >= byte_limit;
+        let total_byte_count = self.set_buffered_bytes(byte_count);
+        Ok(is_full
+            || (self.reservation.is_none()
+                && total_byte_count >= byte_limit
+                && byte_count >= byte_limit / SHARED_LIMIT_DIVISOR))
+    }
+
+    /// Returns the bytes that all writers hold, after this one has changed to `byte_count`.
+    fn set_buffered_bytes(&mut self, byte_count: u64) -> u64 {
+        let change = byte_count.wrapping_sub(std::mem::replace(&mut self.buffered_byte_count, byte_count));
+        self.context.buffered_byte_count.fetch_add(change, Relaxed).wrapping_add(change)
     }
 
     fn record_failure<T>(&self, result: Result<T, StoreError>) -> Result<T, StoreError> {
         self.context.record_failure(match &self.reservation {
             Some(reservation) => result.map_err(|error| reservation.convert_error(error)),
+            None if self.tolerates_full_disk && result.as_ref().is_err_and(StoreError::is_disk_full) => {
+                Err(StoreError::NoSpaceForFork { directory: self.context.directory.path().to_owned() })
+            }
             None => result,
         })
     }
@@ -80,6 +103,7 @@ impl Sealer {
     pub(crate) fn flush(&mut self) -> Result<(), StoreError> {
         self.context.check_health()?;
         let result = self.writer.take().map(SegmentWriter::finish).transpose();
+        self.set_buffered_bytes(0);
         self.segments.extend(self.record_failure(result)?);
         for segment in &self.segments {
             if let Some(cause) = segment.find_file_change(&*self.context.directory) {
@@ -98,6 +122,7 @@ impl Sealer {
 
 impl Drop for Sealer {
     fn drop(&mut self) {
+        self.set_buffered_bytes(0);
         for segment in &self.segments {
             self.context.directory.remove_unused_file(&segment.descriptor.format_file_name());
         }

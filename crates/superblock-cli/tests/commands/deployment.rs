@@ -23,7 +23,8 @@ use superblock_wire::NetworkFile;
 
 use crate::{
     list_network::ListNetwork,
-    node_operations::{NODE_COMMAND, start_node},
+    node_operations::{NODE_COMMAND, create_workspace, start_node},
+    node_recovery::append_full_blocks,
     support::{Process, Workspace, copy_directory, fetch_body, fetch_status, fetch_tip, wait_until},
 };
 
@@ -185,6 +186,29 @@ fn a_reorg_does_not_take_the_disk_space_of_its_orphaned_transactions() {
     });
     assert_eq!(process.wait_for_exit().code(), Some(1));
     assert!(!String::from_utf8(workspace.read_file("events")).unwrap().contains("tip_changed"));
+}
+
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_fork_that_does_not_fit_keeps_the_node_unready_and_is_adopted_once_space_is_free() {
+    let workspace = create_workspace();
+    append_full_blocks(&workspace, "loser", 1, 1..2);
+    append_full_blocks(&workspace, "winner", 2, 1..121);
+    let (_winner_process, winner) = start_node(&workspace, "winner");
+    // The fork takes 30 MiB.
+    let script = format!(
+        "mkdir disk && mount -t tmpfs -o size=64m none disk && cp loser/* disk && head -c 44m /dev/zero >disk/filler && \
+         exec \"$0\" {NODE_COMMAND} --data-directory disk --json --peer {}",
+        winner["peer"]
+    );
+    let (process, node) = Process::spawn_server(&mut build_isolated_command(&workspace, &script));
+    wait_until("the node reports the full disk", || {
+        fetch_status(&node)["warnings"].to_string().contains("disk_full: a heavier fork").then_some(())
+    });
+    assert_eq!(fetch_tip(&node), None);
+    let root = format!("/proc/{}/cwd", process.get_pid().as_raw_nonzero());
+    fs::remove_file(format!("{root}/disk/filler")).unwrap();
+    wait_until("the node has the fork", || fetch_tip(&node).filter(|tip| *tip == winner["tip"]));
 }
 
 #[test]

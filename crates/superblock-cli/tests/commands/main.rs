@@ -24,6 +24,8 @@ mod monitor_scenarios;
 mod node;
 mod node_floods;
 mod node_operations;
+#[cfg(target_os = "linux")]
+mod node_recovery;
 mod node_startup;
 mod peer_list;
 mod peer_list_check;

@@ -246,6 +246,15 @@ fn a_peer_that_knows_of_no_tip_prevents_a_lighter_fork() {
     }
 }
 
+/// The wallet has the inputs of `a_peer_that_knows_of_no_tip_prevents_a_lighter_fork`.
+#[test]
+#[should_panic(expected = "T7: ")]
+fn a_peer_without_a_ready_seed_causes_no_refusal() {
+    let peer = create_catching_up_peer(0, vec![KnownTip::UNHEARD]);
+    let record = set_up_new_client([vec![peer], list_peers(&HONEST, 7)].concat()).run_sync();
+    assert!(record.outcome.result.is_ok(), "T7: one peer that has heard no seed caused a refusal");
+}
+
 #[test]
 fn a_sync_waits_until_a_starting_peer_has_heard_a_seed() {
     let peer = create_unready_peer(20_000, vec![KnownTip::UNHEARD], to_duration(3000));

@@ -237,7 +237,7 @@ pub(super) async fn post_transaction(
         status => ApiError::new(status, rejection.body_text()),
     })?;
     let node = state.node.clone();
-    match run_blocking(move || node.submit_transaction(Transaction(body.into()))).await {
+    match state.node.pool().run_submission(move || node.submit_transaction(Transaction(body.into()))).await {
         Ok(id) => Ok(Json(QueuedTransaction { id })),
         Err(SubmitError::Invalid(error)) => Err(ApiError::new(StatusCode::BAD_REQUEST, error)),
         Err(SubmitError::Read(error)) => Err(report_read_error(&state.node, &error)),

@@ -65,7 +65,7 @@ pub(crate) struct Peer {
     pub relay: RelayState,
     /// The last validated header of its download, once that has shown more work than the stored chain.
     pub proven_tip: Mutex<Option<BlockReference>>,
-    /// Its last answer to [`PeerRequest::ask_pending_work`], or 0.
+    /// The advancing work in its last answer to [`PeerRequest::ask_pending_chain`], or 0.
     pub pending_work: Mutex<Work>,
     /// The timestamp of the block at which its last download was deferred, or 0.
     pub deferred_timestamp: AtomicU64,

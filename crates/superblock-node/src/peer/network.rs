@@ -33,7 +33,7 @@ use crate::{
     clock::compute_aligned_deadline,
     descriptors::fit_reserved_count,
     readiness::{ChainEvent, ReadinessMonitor},
-    sync::{SyncContext, follow_peer},
+    sync::{SyncContext, follow_peer, follow_peer_download},
 };
 
 /// The longest time between two attempts to begin a dial.
@@ -555,6 +555,7 @@ impl PeerNetwork {
             let Err(error) = tokio::select! {
                 result = run_connection => result,
                 result = observe_peer(handle, &peer) => result,
+                result = follow_peer_download(&context, &peer) => result,
                 result = relay.pull_transactions(handle, &peer) => result,
             };
             ConnectionEvent::Closed { peer_id: peer.id, endpoint, error, duration: start_time.elapsed() }

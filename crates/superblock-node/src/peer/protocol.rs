@@ -1,6 +1,6 @@
 //! The messages between full nodes and their limits. `docs/peer-protocol.md` describes them.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use serde_with::{FromInto, serde_as};
@@ -13,6 +13,7 @@ use superblock_wire::PublicKey;
 
 use super::Violation;
 pub use crate::pool::{Offer, RankClass, SaltedId, ShortId};
+use crate::readiness::MINING_DELAY;
 
 /// The limit on the length of every list that has no other limit.
 pub const MAXIMUM_BATCH_LENGTH: usize = MAXIMUM_TRANSACTION_COUNT;
@@ -213,6 +214,37 @@ impl HeaderRange {
     }
 }
 
+/// The heaviest chain that a node has seen proved, and cannot announce because it lacks the blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingChain {
+    /// The proved work.
+    pub work: Work,
+    /// The time since the last new header or block of the download.
+    pub advance_seconds: u32,
+    /// The headers that [`PeerRequest::PendingHeaders`] can get.
+    pub range: Option<PendingRange>,
+}
+
+impl PendingChain {
+    pub(crate) fn get_advance_age(&self) -> Duration {
+        Duration::from_secs(self.advance_seconds.into())
+    }
+
+    /// Returns the work, or 0 once the download has stalled.
+    pub(crate) fn get_advancing_work(&self) -> Work {
+        if self.get_advance_age() < MINING_DELAY { self.work } else { 0 }
+    }
+}
+
+/// Validated headers whose blocks are not stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingRange {
+    /// The height of the stored block before the first header.
+    pub parent_height: u64,
+    /// The last header.
+    pub last_block: BlockReference,
+}
+
 /// A request, which is answered from the receiver's current chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerRequest {
@@ -236,6 +268,9 @@ pub enum PeerRequest {
     OfferedTransactions(Vec<ShortId>),
     /// A batch of headers, and the state before it.
     SummarizedHeaders(HeaderRange),
+    /// A batch of the chain that ends with the receiver's [`PendingRange`], which [`PeerResponse::Headers`] answers with zero
+    /// hashes. Only a sender of [`PeerResponse::PendingChain`] accepts it.
+    PendingHeaders(HeaderRange),
 }
 
 /// The answer to the [`PeerRequest`] of the same name.
@@ -266,8 +301,8 @@ pub enum PeerResponse {
     BodyPart(Vec<Transaction>),
     /// The whole range. A sender that cannot read the state answers with [`Self::Headers`].
     SummarizedHeaders(HeaderBatch, Box<StateSummary>),
-    /// The proved work of the heavier chain that the sender is downloading, or 0. It answers [`PeerRequest::ask_pending_work`].
-    PendingWork(Work),
+    /// The answer to [`PeerRequest::ask_pending_chain`].
+    PendingChain(Option<PendingChain>),
 }
 
 pub(super) fn check_length(name: &'static str, length: usize, limit: usize) -> Result<(), Violation> {
@@ -289,7 +324,11 @@ impl Message {
             Self::Request(PeerRequest::Hashes(heights)) => {
                 check_length("heights", heights.len(), MAXIMUM_HASH_COUNT)
             }
-            Self::Request(PeerRequest::Headers(range) | PeerRequest::SummarizedHeaders(range)) => {
+            Self::Request(
+                PeerRequest::Headers(range)
+                | PeerRequest::SummarizedHeaders(range)
+                | PeerRequest::PendingHeaders(range),
+            ) => {
                 let length = range.last_height.wrapping_sub(range.parent_height);
                 check_length("headers", length.try_into().unwrap_or(usize::MAX), MAXIMUM_BATCH_LENGTH)
             }
@@ -321,9 +360,9 @@ impl PeerRequest {
     /// not state its time can answer it with no hashes.
     pub const TIME: Self = Self::Hashes(Vec::new());
 
-    /// Returns the request for [`PeerResponse::PendingWork`]. It names a height that no chain has, so that earlier releases answer
+    /// Returns the request for [`PeerResponse::PendingChain`]. It names a height that no chain has, so that earlier releases answer
     /// `Unavailable`.
-    pub fn ask_pending_work() -> Self {
+    pub fn ask_pending_chain() -> Self {
         Self::Hashes(vec![u64::MAX])
     }
 
@@ -339,10 +378,11 @@ impl PeerRequest {
             (_, PeerResponse::Unavailable) => true,
             (Self::Hashes(heights), PeerResponse::Hashes(hashes)) => hashes.len() == heights.len(),
             (_, PeerResponse::Time(_)) => *self == Self::TIME,
-            (_, PeerResponse::PendingWork(_)) => *self == Self::ask_pending_work(),
-            (Self::Headers(range) | Self::SummarizedHeaders(range), PeerResponse::Headers(batch)) => {
-                range.matches_batch(batch)
-            }
+            (_, PeerResponse::PendingChain(_)) => *self == Self::ask_pending_chain(),
+            (
+                Self::Headers(range) | Self::SummarizedHeaders(range) | Self::PendingHeaders(range),
+                PeerResponse::Headers(batch),
+            ) => range.matches_batch(batch),
             (Self::SummarizedHeaders(range), PeerResponse::SummarizedHeaders(batch, summary)) => {
                 range.matches_batch(batch) && summary.has_valid_lengths(range.parent_height)
             }

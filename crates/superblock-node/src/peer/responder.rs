@@ -9,10 +9,12 @@ use tokio::sync::Semaphore;
 use super::{
     Peer,
     head_start::HeadStart,
-    protocol::{HeaderBatch, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, PeerRequest, PeerResponse},
+    protocol::{
+        HeaderBatch, MAXIMUM_BATCH_LENGTH, MAXIMUM_MESSAGE_BYTES, PeerRequest, PeerResponse, PendingChain,
+    },
     relay::{select_transactions, shorten_body},
 };
-use crate::{blocking::run_blocking, chain_service::ChainService};
+use crate::{blocking::run_blocking, chain_service::ChainService, sync::read_pending_batch};
 
 /// The longest encoding of a transaction's length.
 const LENGTH_PREFIX_BYTES: usize = 3;
@@ -36,8 +38,10 @@ impl Responder {
         if request == PeerRequest::TIME {
             return PeerResponse::Time(self.chain.handle.clock().read_time().as_secs());
         }
-        if request == PeerRequest::ask_pending_work() {
-            return PeerResponse::PendingWork(*self.chain.pending_work.lock());
+        if request == PeerRequest::ask_pending_chain() {
+            let (chain, range) =
+                (*self.chain.pending_chain.lock(), self.chain.pending_headers.lock().get_range());
+            return PeerResponse::PendingChain(chain.map(|chain| PendingChain { range, ..chain }));
         }
         let first_height = match &request {
             PeerRequest::Bodies(blocks) => blocks.first().map(|(height, _)| *height),
@@ -61,7 +65,7 @@ impl Responder {
     }
 }
 
-/// Returns the response to a request for chain data. Pool requests get `Unavailable`.
+/// Returns the response to a request for chain data. Requests for the pool or for pending headers get `Unavailable`.
 pub fn respond_from_chain(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResponse, ReadError> {
     match read_response(view, request) {
         Err(ReadError::AboveTip { .. }) => Ok(PeerResponse::Unavailable),
@@ -112,7 +116,8 @@ fn read_response(view: &dyn ChainView, request: &PeerRequest) -> Result<PeerResp
         }
         PeerRequest::TransactionIds(_)
         | PeerRequest::Transactions(_)
-        | PeerRequest::OfferedTransactions(_) => PeerResponse::Unavailable,
+        | PeerRequest::OfferedTransactions(_)
+        | PeerRequest::PendingHeaders(_) => PeerResponse::Unavailable,
     })
 }
 
@@ -162,6 +167,10 @@ fn respond_from_node(chain: &ChainService, request: &PeerRequest) -> PeerRespons
         PeerRequest::OfferedTransactions(ids) => {
             let (id_count, transactions) = handle.pool().read_short_transactions(ids);
             PeerResponse::Transactions { id_count, transactions }
+        }
+        PeerRequest::PendingHeaders(range) => {
+            read_pending_batch(&chain.pending_headers, &chain.store.view(), *range)
+                .map_or(PeerResponse::Unavailable, PeerResponse::Headers)
         }
         _ => {
             let view = chain.store.view();

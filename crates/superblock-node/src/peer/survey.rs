@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use super::{
     Peer, PeerError,
     link::Link,
-    protocol::{Announcement, Hello, Message, PeerRequest, PeerResponse, SyncStatus},
+    protocol::{Announcement, Hello, Message, PeerRequest, PeerResponse},
 };
 use crate::{NodeHandle, clock::compute_aligned_deadline, readiness::TimeSample};
 
@@ -22,8 +22,6 @@ const IDLE_SAMPLE_INTERVAL: Duration = Duration::from_secs(20);
 /// A longer round trip means that this process was suspended, so the response is outdated.
 const MAXIMUM_ROUND_TRIP: Duration = Duration::from_secs(60);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
-/// The time between two of a miner's requests to a peer that is behind.
-const PENDING_WORK_INTERVAL: Duration = Duration::from_secs(1);
 /// The limit on one survey's connections. The seeds are drawn at random.
 const MAXIMUM_SURVEY_SIZE: usize = 128;
 
@@ -57,21 +55,7 @@ pub(crate) async fn observe_peer(handle: &NodeHandle, peer: &Peer) -> Result<Inf
             handle.progress().request_decision();
         }
     };
-    tokio::join!(biased; watch_announcements, sample_clock, follow_pending_work(handle, peer)).1
-}
-
-/// Lets a miner ask `peer` which chain it downloads, for as long as that is behind.
-async fn follow_pending_work(handle: &NodeHandle, peer: &Peer) {
-    let mut announcements = peer.announcement.subscribe();
-    while announcements.wait_for(|announcement| announcement.status == SyncStatus::Behind).await.is_ok()
-        && handle.pool().is_mined_locally.load(Relaxed)
-    {
-        if let PeerResponse::PendingWork(work) = peer.send_request(PeerRequest::ask_pending_work()).await {
-            *peer.pending_work.lock() = work;
-            handle.progress().request_decision();
-        }
-        sleep(PENDING_WORK_INTERVAL).await;
-    }
+    tokio::join!(biased; watch_announcements, sample_clock).1
 }
 
 /// Asks the seeds that are not connected, whenever the readiness decision requests that.

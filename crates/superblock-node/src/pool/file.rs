@@ -24,16 +24,21 @@ const FILE_NAME: &str = "pool.transactions";
 pub fn prepare_pool_for_downgrade(directory: DataDirectory, genesis_hash: Hash) -> Result<(), FileError> {
     let file = PoolFile::new(directory, genesis_hash);
     file.keep_reserved_transactions()?;
-    let is_own = |name: &str| file.0.read_genesis_hash(name).is_ok_and(|hash| hash == Some(genesis_hash));
-    if is_own(journal::FILE_NAME) {
+    let is_own = |name: &str| match file.0.read_genesis_hash(name) {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => {
+            Err(FileError::Read { path: file.0.get_path(name), cause })
+        }
+        result => Ok(result.is_ok_and(|hash| hash == Some(genesis_hash))),
+    };
+    if is_own(journal::FILE_NAME)? {
         let mut files = OverflowFiles::open(file.0.clone())?;
         for batch in split_batches(file.0.load_file(journal::FILE_NAME)?.transactions.into_iter()) {
             file.0.write_file(&files.allocate_name(batch.len()), &batch)?;
         }
         Journal::new(file.0.clone(), Vec::new()).remove_file();
     }
-    for name in file.list_names()?.iter().filter(|name| is_own(name)) {
-        let transactions = file.0.load_file(name)?.transactions;
+    for name in &file.list_names()? {
+        let transactions = if is_own(name)? { file.0.load_file(name)?.transactions } else { Vec::new() };
         if !transactions.is_empty() {
             file.0.write_unnamed_file(name, &transactions)?;
         }
@@ -64,7 +69,7 @@ impl PoolFile {
     /// files, so [`Self::save_pool`] must follow it.
     pub fn save_pool_early(&self, pool: &TransactionPool) {
         pool.state.lock().is_closed = true;
-        if let Err(error) = pool.write_reservation(&self.0) {
+        if let Err(error) = pool.write_reservation() {
             tracing::warn!(%error, "a forced exit would lose queued transactions");
         }
     }
@@ -84,9 +89,14 @@ impl PoolFile {
         pool.log_evictions();
         let directory = &self.0.directory;
         // An insertion can outlast the node's tasks, and its reservation would change the length of the saved file.
-        let journal = pool.journal.lock().take();
+        // A local one can wait for its flush beyond a forced exit.
+        let wait_for_journal = || {
+            self.save_pool_early(pool);
+            pool.journal.lock()
+        };
+        let journal = pool.journal.try_lock().unwrap_or_else(wait_for_journal).take();
         let mut reservation =
-            pool.reservation.lock().take().unwrap_or_else(|| FileReservation::new(directory.clone()));
+            pool.reservation.lock().take().unwrap_or_else(|| FileReservation::new(self.0.clone()));
         if transactions.is_empty() {
             // A file that remains holds only confirmed transactions, which the next start discards.
             directory.remove_file(FILE_NAME).ok();
@@ -94,7 +104,12 @@ impl PoolFile {
             reservation.remove_file();
             return Ok(());
         }
-        let result = match reservation.replace_file(FILE_NAME, &self.0.encode_file(&transactions)) {
+        // The reserved file may have the only copy of a reorg's transactions, which a torn write must not destroy.
+        let write_result = match reservation.has_records() {
+            true => self.0.write_file(FILE_NAME, &transactions).map_err(io::Error::other),
+            false => reservation.replace_file(FILE_NAME, &self.0.encode_file(&transactions)),
+        };
+        let result = match write_result {
             Err(cause) if directory.check_lock().is_err() => self
                 .append_with_new_lock(transactions.into_iter().chain(excess))
                 .map_err(|error| io::Error::other(format!("{cause}; {error}"))),
@@ -106,10 +121,10 @@ impl PoolFile {
             Ok(()) => {
                 let eviction_count = pool.eviction_counter.get();
                 pool.spill_transactions(excess);
-                journal
-                    .into_iter()
-                    .filter(|_| pool.eviction_counter.get() == eviction_count)
-                    .for_each(Journal::remove_file);
+                if pool.eviction_counter.get() == eviction_count {
+                    journal.into_iter().for_each(Journal::remove_file);
+                    reservation.remove_file();
+                }
                 Ok(())
             }
         };
@@ -117,7 +132,7 @@ impl PoolFile {
     }
 
     /// Without space for the whole pool, the files that the start has read remain. The reserved space becomes an overflow file
-    /// with the other `transactions`.
+    /// with the other `transactions`, at the next start if it has records already.
     fn save_new_transactions(
         &self,
         pool: &TransactionPool,
@@ -130,6 +145,9 @@ impl PoolFile {
         if transactions.is_empty() {
             reservation.remove_file();
             return Ok(());
+        }
+        if reservation.has_records() {
+            return reservation.write_records(&transactions);
         }
         let name = pool.overflow_files.lock().as_mut().map(|files| files.allocate_name(transactions.len()));
         reservation.replace_file(&name.ok_or(io::ErrorKind::NotFound)?, &self.0.encode_file(&transactions))
@@ -151,10 +169,7 @@ impl PoolFile {
     /// Turns the reserved file into overflow files, if a killed run has written transactions to it.
     fn keep_reserved_transactions(&self) -> Result<(), FileError> {
         let name = reservation::FILE_NAME;
-        if !self.0.read_genesis_hash(name).is_ok_and(|hash| hash.is_some()) {
-            return Ok(());
-        }
-        match self.0.load_file(name)? {
+        match self.0.load_reserved_file(name)? {
             saved if saved.transactions.is_empty() => Ok(()),
             saved => OverflowFiles::open(self.0.clone())?.add_split_file(name, saved),
         }
@@ -188,7 +203,7 @@ impl PoolFile {
             });
         });
         *pool.overflow_files.lock() = Some(files);
-        *pool.reservation.lock() = Some(FileReservation::new(self.0.directory.clone()));
+        *pool.reservation.lock() = Some(FileReservation::new(self.0.clone()));
         pool.spill_transactions(journaled);
         *pool.journal.lock() = Some(journal);
         Ok(())

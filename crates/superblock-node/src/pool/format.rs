@@ -104,6 +104,20 @@ impl PoolDirectory {
         Ok(saved)
     }
 
+    /// Like [`Self::load_file`], for a file that has only reserved space unless records were written to it.
+    pub fn load_reserved_file(&self, name: &str) -> Result<SavedTransactions, FileError> {
+        let path = self.get_path(name);
+        if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file() || metadata.len() == 0) {
+            return Ok(SavedTransactions::default());
+        }
+        match read_opened_file(open_regular_file(&path), &path, MAXIMUM_FILE_LENGTH) {
+            Ok(bytes) if !bytes.windows(MAGIC.len()).any(|window| window == MAGIC) => {
+                Ok(SavedTransactions::default())
+            }
+            read_result => self.decode_or_rename_file(name, read_result),
+        }
+    }
+
     /// Like [`Self::load_file`], but fails unless the file names a network afterwards.
     pub fn name_network(&self, name: &str) -> Result<(), FileError> {
         let saved = self.load_file(name)?;

@@ -12,6 +12,7 @@ use super::{
     Origin, RankClass, SubmitError, TransactionPool, format::PoolDirectory, overflow::split_batches,
     queues::count_entry_bytes, source::TOTAL_BYTE_LIMIT,
 };
+use crate::blocking::run_blocking;
 
 pub(super) const FILE_NAME: &str = "pool.journal";
 const TEMPORARY_FILE_NAME: &str = ".pool.journal.tmp";
@@ -115,6 +116,13 @@ impl Journal {
 }
 
 impl TransactionPool {
+    /// Runs `job`, which inserts a local transaction, on a thread that may block, once the earlier ones have ended. So waiting
+    /// callers take no thread, and a cancelled one leaves no job.
+    pub async fn run_submission<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let guard = self.submission_thread.clone().lock_owned().await;
+        run_blocking(move || (job(), guard).0).await
+    }
+
     /// Like [`Self::insert`] for [`Origin::Local`], but returns only once `transaction` survives a power loss.
     pub fn insert_durably(
         &self,
@@ -158,43 +166,59 @@ impl TransactionPool {
     }
 
     /// Durably records the `transactions` of a reorg, which [`Self::recover_transactions`] is about to get. Reorgs must not overlap.
-    pub(super) fn begin_recovery(&self, transactions: Vec<Transaction>, reserved_byte_count: u64) {
-        if let Err(error) = self.save_recovered_transactions(transactions, Some(reserved_byte_count)) {
-            tracing::warn!(%error, "a crash would lose the transactions of replaced blocks");
+    /// If the journal fails, they go into the pool's reserved space.
+    pub(super) fn begin_recovery(
+        &self,
+        transactions: Vec<Transaction>,
+        reserved_byte_count: u64,
+    ) -> io::Result<()> {
+        let is_journaled = self.append_recovered_transactions(&transactions, Some(reserved_byte_count));
+        if is_journaled
+            .inspect_err(|error| tracing::warn!(file = FILE_NAME, %error, "cannot append"))
+            .unwrap_or(false)
+        {
+            return Ok(());
+        }
+        self.state.lock().replaced_transactions = transactions;
+        self.write_reservation()
+    }
+
+    /// Durably records `transactions`, which the pool has already.
+    pub(super) fn save_recovered_transactions(&self, transactions: &[Transaction]) -> io::Result<()> {
+        if self.append_recovered_transactions(transactions, None)? {
+            Ok(())
+        } else {
+            self.write_reservation()
         }
     }
 
-    /// Durably records `transactions`. If the journal would leave too little space for commits, they go into the pool's reserved
-    /// space. `reorg_byte_count` is the further space that their reorg needs, or `None` if the pool has them already.
-    pub(super) fn save_recovered_transactions(
+    /// Durably appends `transactions` to the journal, or returns false if that would leave too little space for commits.
+    /// `reorg_byte_count` is the further space that their reorg needs, or `None` if the pool has them already.
+    fn append_recovered_transactions(
         &self,
-        transactions: Vec<Transaction>,
+        transactions: &[Transaction],
         reorg_byte_count: Option<u64>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let mut guard = self.journal.lock();
-        let Some(journal) = guard.as_mut().filter(|_| !transactions.is_empty()) else { return Ok(()) };
+        let Some(journal) = guard.as_mut().filter(|_| !transactions.is_empty()) else { return Ok(true) };
         let byte_count: u64 =
             transactions.iter().map(|transaction| count_entry_bytes(transaction) as u64).sum();
         if !journal
             .directory
             .has_free_space(byte_count + reorg_byte_count.unwrap_or(0) + COMMIT_RESERVE_BYTES)
         {
-            if reorg_byte_count.is_some() {
-                self.state.lock().replaced_transactions = transactions;
-            }
-            return self.write_reservation(&journal.directory);
+            return Ok(false);
         }
         let file = journal.open_file(self)?;
         journal.is_recovering |= reorg_byte_count.is_some();
-        split_batches(transactions.into_iter())
+        split_batches(transactions.iter().cloned())
             .try_for_each(|batch| journal.append_batch(&file, batch, || Ok(true)))?;
         drop(guard);
-        self.flush_journal(&file)
+        self.flush_journal(&file).map(|()| true)
     }
 
-    /// Durably writes into the reserved space the transactions that the start did not find on the disk. The records keep their
-    /// order, so that an interrupted write does not overwrite those that it has yet to repeat.
-    pub(super) fn write_reservation(&self, directory: &PoolDirectory) -> io::Result<()> {
+    /// Durably writes into the reserved space the transactions that the start did not find on the disk.
+    pub(super) fn write_reservation(&self) -> io::Result<()> {
         let mut reservation = self.reservation.lock();
         let transactions = {
             let state = self.state.lock();
@@ -204,7 +228,7 @@ impl TransactionPool {
             transactions
         };
         let file = reservation.as_mut().filter(|_| !transactions.is_empty());
-        file.map_or(Ok(()), |file| file.write_bytes(&directory.encode_records(&transactions)))
+        file.map_or(Ok(()), |file| file.write_records(&transactions))
     }
 
     /// Lets the files drop the transactions of [`Self::begin_recovery`] that the pool does not have.

@@ -99,6 +99,8 @@ pub(crate) struct TransactionPool {
     journal: Mutex<Option<Journal>>,
     /// Local transactions queue here, so that a reorg or a stop waits for at most one of their flushes.
     submission_lock: Mutex<()>,
+    /// See [`Self::run_submission`].
+    submission_thread: Arc<tokio::sync::Mutex<()>>,
     eviction_counter: Counter,
     /// Expires when [`Self::update_announced_ids`] has work.
     pub update_timer: UpdateTimer,
@@ -145,6 +147,7 @@ impl TransactionPool {
             reservation: Mutex::default(),
             journal: Mutex::default(),
             submission_lock: Mutex::default(),
+            submission_thread: Arc::default(),
             eviction_counter: metrics.pool_eviction_count.clone(),
             update_timer: UpdateTimer::default(),
             is_mined_locally: AtomicBool::new(false),

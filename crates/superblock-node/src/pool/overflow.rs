@@ -139,9 +139,13 @@ impl OverflowFiles {
         Ok(())
     }
 
+    fn is_full(&self, pending_count: usize) -> bool {
+        self.keys.len() + pending_count >= MAXIMUM_FILE_COUNT
+    }
+
     /// Writes a file that is not in the queue yet, like `pending_count` others.
     fn write_file(&mut self, transactions: &[Transaction], pending_count: usize) -> Result<FileKey, String> {
-        if self.keys.len() + pending_count >= MAXIMUM_FILE_COUNT {
+        if self.is_full(pending_count) {
             return Err(format!("the limit of {MAXIMUM_FILE_COUNT} overflow files is reached"));
         }
         let key = self.allocate_key(transactions.len());
@@ -164,7 +168,7 @@ fn sum_transaction_counts(keys: &[FileKey]) -> usize {
 
 impl TransactionPool {
     /// Reserves the disk space to save the pool with as many of `transactions` as it can hold, and passes
-    /// the size of the others' overflow files to `reserve_overflow_space`. All then survive a crash.
+    /// the size of the others' overflow files to `reserve_overflow_space`. After a success, all survive a crash.
     pub fn reserve_recovery_space(
         &self,
         transactions: impl Iterator<Item = Transaction> + Clone,
@@ -180,34 +184,29 @@ impl TransactionPool {
             }
         }
         let overflow_byte_count = byte_count.saturating_sub(pool_limit) as u64;
-        if byte_count == 0
-            || (self.reserve_disk_space(byte_count.min(pool_limit)).is_ok()
-                && (overflow_byte_count == 0 || reserve_overflow_space(overflow_byte_count)))
-        {
-            let mut recovery = Recovery { journaled_count: pooled_transactions.len(), keys: Vec::new() };
-            self.begin_recovery(pooled_transactions, overflow_byte_count);
+        let mut recovery = Recovery { journaled_count: pooled_transactions.len(), keys: Vec::new() };
+        let save_transactions = || {
+            if (byte_count > 0 && self.reserve_disk_space(byte_count.min(pool_limit)).is_err())
+                || (overflow_byte_count > 0 && !reserve_overflow_space(overflow_byte_count))
+            {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            self.begin_recovery(pooled_transactions, overflow_byte_count)?;
             let excess = (overflow_byte_count > 0).then(|| transactions.skip(recovery.journaled_count));
             for batch in split_batches(excess.into_iter().flatten()) {
-                match self
-                    .overflow_files
-                    .lock()
-                    .as_mut()
-                    .map(|files| files.write_file(&batch, recovery.keys.len()))
-                {
-                    Some(Ok(key)) => recovery.keys.push(key),
-                    Some(Err(error)) => {
-                        tracing::warn!(error, "a crash would lose the transactions of replaced blocks");
-                        break;
-                    }
-                    None => break,
-                }
+                let mut files = self.overflow_files.lock();
+                let pending_count = recovery.keys.len();
+                let Some(files) = files.as_mut().filter(|files| !files.is_full(pending_count)) else { break };
+                recovery.keys.push(files.write_file(&batch, pending_count).map_err(io::Error::other)?);
             }
-            return Ok(recovery);
-        }
+            Ok(())
+        };
+        let Err(cause) = save_transactions() else { return Ok(recovery) };
+        self.cancel_recovery(recovery);
         Err(StoreError::Io {
             operation: "reserve space for the transactions of replaced blocks in",
             path: self.reservation.lock().as_ref().map(FileReservation::get_path).unwrap_or_default(),
-            cause: io::ErrorKind::StorageFull.into(),
+            cause,
         })
     }
 
@@ -266,7 +265,7 @@ impl TransactionPool {
     ) -> Option<Vec<Transaction>> {
         let excess = Vec::from_iter(self.queue_unconfirmed(transactions.iter().cloned(), load_view));
         transactions.retain(|transaction| self.contains(&transaction.compute_id()));
-        let result = self.save_recovered_transactions(transactions, None);
+        let result = self.save_recovered_transactions(&transactions);
         result.inspect_err(|error| tracing::warn!(%error, "cannot remove an overflow file yet")).ok()?;
         Some(excess)
     }

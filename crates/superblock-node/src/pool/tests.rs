@@ -606,13 +606,50 @@ fn replaced_transactions_survive_a_crash_without_space_for_the_journal() {
         (restart_pool(&directory), [0, 1].map(|index| create_transaction(index, 256)));
     for batch in transactions.chunks(1) {
         pool.reserve_disk_space(256).unwrap();
-        pool.begin_recovery(batch.to_vec(), u64::MAX / 2);
+        pool.begin_recovery(batch.to_vec(), u64::MAX / 2).unwrap();
         pool.recover_transactions(batch.to_vec(), || chain.clone());
     }
     assert!(!directory.path().join("pool.journal").exists());
     let restarted = restart_pool(&directory).pool;
     assert!(restarted.load_overflow_file(|| chain.clone()));
     assert!(transactions.iter().all(|transaction| restarted.contains(&transaction.compute_id())));
+}
+
+#[test]
+fn replaced_transactions_survive_a_crash_after_a_failure_of_the_journal() {
+    let (directory, transactions) = (TestDirectory::new(), [create_transaction(0, 256)]);
+    let Fixture { pool, chain, .. } = restart_pool(&directory);
+    // The journal cannot replace a directory.
+    let journal_path = directory.path().join("pool.journal");
+    std::fs::create_dir(&journal_path).unwrap();
+    let recovery = pool.reserve_recovery_space(transactions.iter().cloned(), |_| true).unwrap();
+    pool.finish_recovery(recovery, transactions.iter().cloned(), || chain.clone());
+    std::fs::remove_dir(&journal_path).unwrap();
+    assert_eq!(list_restored(&directory, &transactions), [true]);
+}
+
+#[test]
+fn reorg_is_refused_if_an_overflow_file_cannot_be_written() {
+    let directory = TestDirectory::new();
+    let pool = restart_pool(&directory).pool;
+    let transactions = (0..1100).map(|index| create_transaction(index, 16 << 10));
+    (0..=64)
+        .for_each(|count| std::fs::create_dir(directory.path().join(format!("1-{count}.overflow"))).unwrap());
+    assert!(pool.reserve_recovery_space(transactions, |_| true).is_err());
+    assert!(!directory.path().join("0-64.overflow").exists());
+}
+
+#[tokio::test]
+async fn cancelled_submissions_leave_no_job() {
+    use futures_util::FutureExt;
+    let (pool, job_count) = (Fixture::new(0).pool, Arc::new(AtomicUsize::new(0)));
+    let (flush_sender, flush_receiver) = std::sync::mpsc::channel::<()>();
+    assert!(pool.run_submission(move || flush_receiver.recv()).now_or_never().is_none());
+    for job_count in vec![job_count.clone(); 100] {
+        pool.run_submission(move || job_count.fetch_add(1, Relaxed)).now_or_never();
+    }
+    drop(flush_sender);
+    assert_eq!(pool.run_submission(move || job_count.load(Relaxed)).await, 0);
 }
 
 /// Returns for each of `transactions` whether a start in `directory` queues it.
@@ -629,7 +666,7 @@ fn stop_during_a_reorg_without_space_for_the_journal_loses_no_transaction() {
         let (Fixture { pool, chain, .. }, file) = (restart_pool(&directory), directory.create_pool_file());
         let transactions = [0, 1].map(|index| create_transaction(index, 256));
         pool.insert(transactions[0].clone(), HONEST, RankClass::default(), || chain.clone()).unwrap();
-        let begin_reorg = || pool.begin_recovery(transactions[1..].to_vec(), u64::MAX / 2);
+        let begin_reorg = || pool.begin_recovery(transactions[1..].to_vec(), u64::MAX / 2).unwrap();
         is_reorg_first.then(begin_reorg);
         file.save_pool_early(&pool);
         (!is_reorg_first).then(begin_reorg);
@@ -645,6 +682,31 @@ fn stop_during_a_reorg_without_space_for_the_journal_loses_no_transaction() {
             "{is_reorg_first} {is_reorg_finished}"
         );
     }
+}
+
+#[test]
+fn stop_saves_the_pool_before_it_waits_for_the_flush_of_a_local_transaction() {
+    let (directory, transaction) = (TestDirectory::new(), create_transaction(0, 256));
+    let Fixture { pool, chain, .. } = restart_pool(&directory);
+    pool.insert(transaction.clone(), HONEST, RankClass::default(), || chain.clone()).unwrap();
+    let is_saved = || {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        directory
+            .to_pool_directory()
+            .load_reserved_file("pool.reserved")
+            .unwrap()
+            .transactions
+            .contains(&transaction)
+    };
+    std::thread::scope(|scope| {
+        let flush_file = |_: &std::fs::File| {
+            scope.spawn(|| directory.create_pool_file().save_pool(&pool).unwrap());
+            assert!((0..6000).any(|_| is_saved()), "the stop waits for the flush");
+            Ok(())
+        };
+        pool.insert_after_flush(create_transaction(1, 256), || chain.clone(), flush_file).unwrap_err();
+    });
+    assert_eq!(list_restored(&directory, &[transaction]), [true]);
 }
 
 #[test]
@@ -691,17 +753,63 @@ fn start_splits_the_reserved_file_into_batches_although_it_has_a_damaged_record(
 }
 
 #[test]
+fn damaged_first_record_of_the_reserved_file_loses_no_other() {
+    let (directory, transactions) =
+        (TestDirectory::new(), [0, 1, 2].map(|index| create_transaction(index, 256)));
+    let mut bytes = directory.to_pool_directory().encode_records(&transactions);
+    bytes[0] ^= 1;
+    std::fs::write(directory.path().join("pool.reserved"), bytes).unwrap();
+    assert_eq!(list_restored(&directory, &transactions), [false, true, true]);
+}
+
+#[test]
 fn later_write_of_the_reserved_file_keeps_the_offsets_of_its_records() {
     let directory = TestDirectory::new();
     let Fixture { pool, chain, .. } = restart_pool(&directory);
     let [first_bytes, second_bytes] = [0..20, 20..40].map(|indexes| {
         let transactions = Vec::from_iter(indexes.map(|index| create_transaction(index, 256)));
         pool.reserve_disk_space(20 * 256).unwrap();
-        pool.begin_recovery(transactions.clone(), u64::MAX / 2);
+        pool.begin_recovery(transactions.clone(), u64::MAX / 2).unwrap();
         pool.recover_transactions(transactions, || chain.clone());
         std::fs::read(directory.path().join("pool.reserved")).unwrap()
     });
     assert!(first_bytes[..20 * 256] == second_bytes[..20 * 256]);
+}
+
+#[test]
+fn torn_write_of_the_reserved_file_loses_no_transaction_of_an_earlier_one() {
+    const SECTOR_BYTES: usize = 512;
+    for is_stop in [false, true] {
+        let directory = TestDirectory::new();
+        let Fixture { pool, chain, .. } = restart_pool(&directory);
+        let transactions =
+            Vec::from_iter((0..40).map(|index| create_transaction(index, 200 + 8 * index as usize)));
+        let replace_blocks = |transactions: &[Transaction]| {
+            pool.reserve_disk_space(20 * 1024).unwrap();
+            pool.begin_recovery(transactions.to_vec(), u64::MAX / 2).unwrap();
+            pool.recover_transactions(transactions.to_vec(), || chain.clone());
+        };
+        replace_blocks(&transactions[..20]);
+        // The link still leads to the file after a stop has renamed it.
+        let path = directory.path().join("link");
+        std::fs::hard_link(directory.path().join("pool.reserved"), &path).unwrap();
+        let old_bytes = std::fs::read(&path).unwrap();
+        pool.remove_ids(vec![transactions[0].compute_id()]);
+        match is_stop {
+            true => directory.create_pool_file().save_pool(&pool).unwrap(),
+            false => replace_blocks(&transactions[20..]),
+        }
+        let new_bytes = std::fs::read(&path).unwrap();
+        for (index, sector) in new_bytes.chunks(SECTOR_BYTES).enumerate().take(64) {
+            let mut bytes = old_bytes.clone();
+            bytes[index * SECTOR_BYTES..][..sector.len()].copy_from_slice(sector);
+            let saved = directory.to_pool_directory().decode_or_rename_file("link", Ok(bytes)).unwrap();
+            let is_saved = |transaction| saved.transactions.contains(transaction);
+            assert!(transactions[1..20].iter().all(is_saved), "sector {index}, is_stop {is_stop}");
+        }
+        let expected_count = if is_stop { 19 } else { 39 };
+        assert_eq!(list_restored(&directory, &transactions[1..=expected_count]), vec![true; expected_count]);
+    }
 }
 
 #[test]

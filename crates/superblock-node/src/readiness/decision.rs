@@ -4,7 +4,8 @@
 //! work only if enough other evidence agrees. A node is ready when all of these hold:
 //!
 //! 1. **No distant chain is proved.** That ends the readiness of a ready node too, whichever peer has proved it.
-//!    A miner that no outbound peer supports also waits while a listed peer reports the download of such a chain.
+//!    A miner also gets the proof from a peer that still downloads the chain. If no outbound peer supports it, a listed peer's
+//!    report of such a download suffices.
 //! 2. **Each claim of more work has had its wait** of [`CLAIM_TIMEOUT`], which only new blocks restart. All keys but the seeds'
 //!    and the listed ones share one wait, since keys cost nothing. An inbound peer has no key, and delays only a miner with an old tip.
 //! 3. **An outbound peer confirms the tip**, unless the node has no seeds:
@@ -40,9 +41,6 @@ const FORK_DATA_TIMEOUT: Duration = Duration::from_secs(20);
 const LISTENING_DURATION: Duration = Duration::from_secs(4);
 /// How long a quorum of settled peers must last, so that a heavier chain can cross a few hops.
 const SETTLED_DELAY: Duration = Duration::from_millis(500);
-/// The time without a new header or block of a distant chain after which a miner continues its own. Otherwise a peer that repeats
-/// the same blocks would stop the miners whose work ends that chain's lead.
-const MINING_DELAY: Duration = Duration::from_secs(300);
 /// The ready seeds that confirm a tip while most others do not answer.
 const SUFFICIENT_READY_SEED_COUNT: usize = 3;
 
@@ -65,9 +63,15 @@ pub(crate) enum Stage {
     UnconfirmedTip { supporter_count: usize, heard_count: usize, seed_count: usize },
     #[error(
         "the tip is old, and {heard_count} of {voter_count} listed or earlier peers have no newer blocks; the node needs \
-         {required_count}, and briefly awaits the rest; if they are gone for good, remove them from its list, or set `trusted_tip` to {tip_hash}"
+         {required_count}, and briefly awaits the rest; {unreached_count} addresses that a miner awaits have not answered so; if they are gone for good, remove them from its list, or set `trusted_tip` to {tip_hash}"
     )]
-    UnheardPeers { tip_hash: Hash, heard_count: usize, required_count: usize, voter_count: usize },
+    UnheardPeers {
+        tip_hash: Hash,
+        heard_count: usize,
+        required_count: usize,
+        voter_count: usize,
+        unreached_count: usize,
+    },
     #[error(
         "the tip is old, and this miner knows no peer that could have newer blocks; add the network's nodes to `peers`, \
          or if none has newer blocks, set `trusted_tip` to {tip_hash}"
@@ -210,7 +214,7 @@ struct Conditions {
     quorum_since: Option<Instant>,
     /// Whether a peer's download ended the readiness. Repeated blocks can keep all peers behind for ever.
     is_stopped_by_peers: bool,
-    /// By `listed_key`. Never refreshed, so that reconnecting or raising a claim gains no time.
+    /// By `listed_key`. Reconnecting or raising a claim gains no time.
     claim_times: HashMap<Option<PublicKey>, Instant>,
 }
 
@@ -267,6 +271,10 @@ impl ReadinessDecision {
             .map(|peer| peer.claimed_work)
             .chain(pending_work)
             .max();
+        if pending_work.is_some() {
+            // The end of a peer's download brings a new claim, which needs its whole wait.
+            self.conditions.claim_times.clear();
+        }
         let stage =
             (proven_work.max(state.kept_work).map(|proven_work| Stage::CatchingUp { tip_work, proven_work }))
                 .or(claimed_work.map(|claimed_work| Stage::AwaitingProof { tip_work, claimed_work }))
@@ -291,25 +299,20 @@ impl ReadinessDecision {
         }
     }
 
-    /// Returns the proved work of the heaviest distant chain, unless its download has stopped advancing.
-    pub fn find_advancing_work(&self, now: Instant) -> Option<Work> {
-        let chains = &self.heavier_chains;
-        let has_stalled = chains.advance_time.is_some_and(|time| now >= time + MINING_DELAY);
-        chains.list_chains(now).map(|chain| chain.tip.work).max().filter(|_| !has_stalled)
-    }
-
     /// Returns whether a node that a distant chain keeps unready, directly or through its peers, may mine on its own tip, which an
     /// outbound peer must share. That chain may have stable blocks, so the miner competes with it only once its download has stopped advancing.
     pub fn permits_mining(&mut self, rules: &ReadinessRules, state: &Observation, timer: &mut Timer) -> bool {
         let now = timer.now;
+        if state.kept_work.or(state.find_pending_work()).is_some() {
+            return false;
+        }
         // A peer's download also ends by its success, which the peer then claims.
         let has_awaited_peers = self.conditions.is_stopped_by_peers
             && state
                 .list_claimants(PeerKind::Discovered)
                 .all(|peer| timer.has_passed(self.get_claim_deadline(peer, now)));
         (has_awaited_peers || self.heavier_chains.list_chains(now).next().is_some())
-            && self.find_advancing_work(now).is_none()
-            && state.kept_work.or(state.find_pending_work()).is_none()
+            && !self.heavier_chains.has_advancing_chain(now)
             && state.list_peers(PeerKind::Discovered).any(|peer| peer.claimed_work <= state.tip.block.work)
             && self.known_peers.find_stage(rules, state, timer).is_none()
     }

@@ -9,13 +9,21 @@
 
 use std::time::Duration;
 
-use superblock_chain::{BlockReference, Work};
+use superblock_chain::{BlockReference, ChainView, Work};
+use superblock_store::StoreView;
 use tokio::time::Instant;
 
-use crate::claim_audit::{AuditedChain, LocalTip};
+use crate::{
+    chain_service::contains_block,
+    claim_audit::{AuditedChain, LocalTip},
+    peer::protocol::PendingChain,
+};
 
 /// A response with a full block has 18 fragments, and each of them may take the peer timeout of 10 s.
 pub(super) const PROOF_TIMEOUT: Duration = Duration::from_secs(180);
+/// The time without a new header or block of a distant chain after which a miner continues its own. Otherwise a peer that repeats
+/// the same blocks would stop the miners whose work ends that chain's lead.
+pub(crate) const MINING_DELAY: Duration = Duration::from_secs(300);
 pub(super) const CLOSE_RACE_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 /// The share of the local work after the common block that a close race must prove. A wallet refuses from the same share on.
 const CLOSE_RACE_RATIO: f64 = 0.8;
@@ -30,7 +38,17 @@ pub(crate) struct ProvenChain {
 }
 
 impl ProvenChain {
-    fn is_distant(&self, local: LocalTip) -> bool {
+    /// Returns the chain from `first_new_block` to `tip`. A fork that is shallow in `view` can have stable blocks of its own.
+    pub fn from_fork(view: &StoreView, tip: BlockReference, first_new_block: Option<BlockReference>) -> Self {
+        let stable_height = view.consensus().get_stable_height(view.tip_height().max(tip.height));
+        let replacing_block = first_new_block.filter(|block| {
+            block.height <= stable_height.min(view.tip_height())
+                && !contains_block(view, block.height, block.hash)
+        });
+        Self { tip, replacing_block }
+    }
+
+    pub fn is_distant(&self, local: LocalTip) -> bool {
         self.tip.work >= local.get_leading_work()
             || (self.replacing_block.is_some() && self.tip.work > local.block.work)
     }
@@ -45,10 +63,26 @@ pub(crate) enum ChainEvent {
     HeadersValidated { chain: ProvenChain, is_outbound: bool },
     /// A download whose headers have shown more work has all blocks up to `work`, with their transactions.
     BlocksReceived { chain: ProvenChain, work: Work },
+    /// The blocks of a fork were discarded, because they do not fit on the disk.
+    DiskFull,
+    /// A peer has sent the valid headers of a chain with `block_count` new blocks. It says that it still downloads those, and
+    /// got the last new one at `advance_time`.
+    PeerDownloading { chain: ProvenChain, block_count: u64, advance_time: Option<Instant> },
+}
+
+/// The heaviest chain of the [`ChainEvent::PeerDownloading`] events.
+#[derive(Clone, Copy)]
+struct PeerDownload {
+    chain: ProvenChain,
+    start_time: Instant,
+    report_time: Instant,
+    advance_time: Instant,
 }
 
 #[derive(Default)]
 pub(super) struct HeavierChains {
+    /// It stays until the tip is near it. It is not passed on, because two miners would renew each other's.
+    peer_download: Option<PeerDownload>,
     /// The heaviest distant chain with a `replacing_block`, and the heaviest without. A lapsed one stays until the tip is near it,
     /// so that repeating its proof renews nothing.
     chains: Vec<ProvenChain>,
@@ -99,6 +133,26 @@ impl HeavierChains {
                     self.highest_fork_block = chain.replacing_block.or(self.highest_fork_block);
                 }
             }
+            // The repetition is not the fault of the peers, so it must not let the miner continue.
+            ChainEvent::DiskFull => {
+                (self.progress_time, self.advance_time) = (Some(now), Some(now));
+                self.reset_progress();
+            }
+            ChainEvent::PeerDownloading { chain, block_count, advance_time } => {
+                let download = self.peer_download.get_or_insert(PeerDownload {
+                    chain,
+                    start_time: now,
+                    report_time: now,
+                    advance_time: now,
+                });
+                download.chain = std::cmp::max_by_key(download.chain, chain, |chain| chain.tip.work);
+                download.report_time = now;
+                // The progress is unproved, so it counts for as long as a peer that sends each block in time would stop a miner.
+                if (now - download.start_time).as_secs() / MINING_DELAY.as_secs() < block_count {
+                    download.advance_time =
+                        download.advance_time.max(advance_time.unwrap_or(download.start_time));
+                }
+            }
         }
     }
 
@@ -133,10 +187,12 @@ impl HeavierChains {
 
     /// Forgets the chains that are no longer distant from `local`, whose chain has the blocks for which `is_stored` holds.
     pub fn record_tip(&mut self, local: LocalTip, is_stored: impl Fn(&BlockReference) -> bool) {
-        self.chains.retain_mut(|chain| {
+        let update_chain = |chain: &mut ProvenChain| {
             chain.replacing_block.take_if(|block| is_stored(block));
             chain.is_distant(local)
-        });
+        };
+        self.chains.retain_mut(update_chain);
+        self.peer_download.take_if(|download| !update_chain(&mut download.chain));
         if self.highest_fork_block.take_if(|block| is_stored(block)).is_some() {
             self.reset_progress();
         }
@@ -156,7 +212,11 @@ impl HeavierChains {
 
     /// Returns the times at which the chains lapse without progress.
     pub fn list_deadlines(&self) -> impl Iterator<Item = Instant> {
-        let start_times = [self.progress_time, self.close_race.map(|(start_time, _)| start_time)];
+        let start_times = [
+            self.progress_time,
+            self.close_race.map(|(start_time, _)| start_time),
+            self.get_peer_report_time(),
+        ];
         start_times.into_iter().flatten().map(|time| time + PROOF_TIMEOUT)
     }
 
@@ -167,8 +227,34 @@ impl HeavierChains {
     }
 
     /// Returns those, and a close race that has not lapsed.
-    pub fn list_chains(&self, now: Instant) -> impl Iterator<Item = ProvenChain> {
+    fn list_own_chains(&self, now: Instant) -> impl Iterator<Item = ProvenChain> {
         let close_race = self.close_race.filter(|(start_time, _)| now < *start_time + PROOF_TIMEOUT);
         self.list_proven_chains(now).chain(close_race.and_then(|(_, chain)| chain))
+    }
+
+    pub fn get_peer_report_time(&self) -> Option<Instant> {
+        self.peer_download.map(|download| download.report_time)
+    }
+
+    fn find_peer_download(&self, now: Instant) -> Option<PeerDownload> {
+        self.peer_download.filter(|download| now < download.report_time + PROOF_TIMEOUT)
+    }
+
+    /// Returns all chains that have not lapsed, including one that a peer downloads.
+    pub fn list_chains(&self, now: Instant) -> impl Iterator<Item = ProvenChain> {
+        self.list_own_chains(now).chain(self.find_peer_download(now).map(|download| download.chain))
+    }
+
+    /// Returns the heaviest chain of the node's own downloads and audits, without a `range`.
+    pub fn find_pending_chain(&self, now: Instant) -> Option<PendingChain> {
+        let work = self.list_own_chains(now).map(|chain| chain.tip.work).max()?;
+        let seconds = self.advance_time.map_or(0, |time| (now - time).as_secs());
+        Some(PendingChain { work, advance_seconds: seconds.try_into().unwrap_or(u32::MAX), range: None })
+    }
+
+    /// Returns whether the download of one of [`Self::list_chains`] has advanced within [`MINING_DELAY`].
+    pub fn has_advancing_chain(&self, now: Instant) -> bool {
+        self.find_pending_chain(now).is_some_and(|chain| chain.get_advancing_work() > 0)
+            || self.find_peer_download(now).is_some_and(|download| now < download.advance_time + MINING_DELAY)
     }
 }

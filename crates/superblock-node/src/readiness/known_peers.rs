@@ -6,13 +6,13 @@
 //!
 //! | node | needs |
 //! |---|---|
-//! | a miner with a restored directory | every voter, because any of them may have its tip from this miner |
+//! | a miner with a restored directory, or one that has lacked over k old blocks | every voter, because any of them may have its tip from this miner |
 //! | another miner | over half of the voters, itself included if it is listed |
 //! | any miner without voters | the blocks of a *witness*, a peer that was ready with more work when it dialed, and every peer that a witness knows |
 //! | a node that does not mine | over half of the voters, or a ready listed peer, or two ready peers instead of remembered voters |
 //!
 //! From then on a miner waits `minority_timeout` for the other voters, and a restored one for all known peers. Otherwise one pass
-//! of polls suffices.
+//! of polls suffices. A voter can have several *machines*, and so can the miner's own key. A miner waits for each like for a voter.
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
@@ -28,7 +28,7 @@ use super::{
     decision::{Observation, PeerKind, PeerObservation, ReadinessRules, Stage},
     timer::Timer,
 };
-use crate::peer::protocol::SyncStatus;
+use crate::{claim_audit::LocalTip, peer::protocol::SyncStatus};
 
 /// The voters, and the other known peers, that a node draws unless it mines. So the cost of a joint start is linear in the list.
 const SAMPLE_SIZE: usize = 32;
@@ -44,8 +44,8 @@ const RECENT_TIP_BACKOFF: Duration = Duration::from_secs(64);
 struct Answers {
     heard_keys: HashSet<PublicKey>,
     heard_voter_count: usize,
-    /// The voters that have answered with no more work than the tip, even while they were catching up.
-    reached_voters: HashSet<PublicKey>,
+    /// The machines that have answered with no more work than the tip, even while they were catching up.
+    reached_machines: HashSet<PeerAddress>,
     /// The polled peers whose last answer had more work than the tip.
     claimants: HashMap<PublicKey, PeerObservation>,
     /// The indexes of the addresses that have not been polled in this pass.
@@ -64,15 +64,19 @@ struct Answers {
 #[derive(Default)]
 pub(super) struct KnownPeers {
     addresses: Vec<PeerAddress>,
-    /// Each key of `addresses`, and whether it is a voter.
+    /// For a miner, the voters' addresses, and those of its own key if that has several. It answers one of those itself.
+    machines: HashSet<PeerAddress>,
+    /// Each other key of `addresses`, and whether it is a voter.
     keys: HashMap<PublicKey, bool>,
     voter_count: usize,
     has_own_vote: bool,
     has_remembered_voters: bool,
     /// Whether the voters are those of witnesses.
     has_witness_voters: bool,
-    /// Whether the data directory is from a backup, and has had no recent tip since.
+    /// Whether the data directory is from a backup or has lacked over k old blocks, and has had no recent tip since.
     pub is_restored: bool,
+    /// The least work that leads by over k blocks the first tip, or the last one on which a miner could mine.
+    leading_work: Option<Work>,
     answers: Answers,
     /// Whether the last decision lacked answers.
     needs_polls: bool,
@@ -81,7 +85,12 @@ pub(super) struct KnownPeers {
 impl KnownPeers {
     /// Sets the listed peers, the seeds and the remembered peers.
     pub fn replace_peers(&mut self, mut groups: [Vec<PeerAddress>; 3], own_key: PublicKey, is_miner: bool) {
-        let has_own_key = groups.each_ref().map(|group| group.iter().any(|peer| peer.key == own_key));
+        let own_addresses = groups.each_ref().map(|group| {
+            HashSet::<_>::from_iter(
+                group.iter().filter(|peer| peer.key == own_key).cloned().map(PeerAddress::remove_signing_key),
+            )
+        });
+        let has_own_key = own_addresses.each_ref().map(|addresses| !addresses.is_empty());
         groups.iter_mut().for_each(|group| group.retain(|peer| peer.key != own_key));
         let voter_index = groups.iter().position(|group| !group.is_empty()).unwrap_or(0);
         self.has_own_vote = if is_miner {
@@ -90,6 +99,9 @@ impl KnownPeers {
             has_own_key[..2].contains(&true)
         };
         let voters = HashSet::<_>::from_iter(groups[voter_index].iter().map(|peer| peer.key));
+        let replicas = own_addresses.into_iter().take(2).find(|addresses| addresses.len() > 1);
+        let voter_addresses = groups[voter_index].iter().cloned().map(PeerAddress::remove_signing_key);
+        self.machines = voter_addresses.chain(replicas.into_iter().flatten()).filter(|_| is_miner).collect();
         let addresses =
             HashSet::<_>::from_iter(groups.into_iter().flatten().map(PeerAddress::remove_signing_key));
         let mut keys = Vec::from_iter(HashSet::<_>::from_iter(addresses.iter().map(|peer| peer.key)));
@@ -104,9 +116,18 @@ impl KnownPeers {
         };
         self.keys = draw_keys(true).chain(draw_keys(false)).collect();
         self.addresses = addresses.into_iter().filter(|peer| self.keys.contains_key(&peer.key)).collect();
+        self.addresses.extend(self.machines.iter().filter(|peer| peer.key == own_key).cloned());
         (self.voter_count, self.has_remembered_voters) = (voters.len().min(limit), voter_index == 2);
         self.has_witness_voters = false;
         self.answers = Answers { is_complete: self.answers.is_complete, ..Answers::default() };
+    }
+
+    /// Records a miner's tip, and returns whether that newly shows that its directory was outdated, as a snapshot or a new copy of
+    /// the history is. Its own vote then repeats that of the peer which had the blocks.
+    pub fn record_miner_tip(&mut self, tip: LocalTip, is_tip_recent: bool) -> bool {
+        self.leading_work.take_if(|_| is_tip_recent || self.answers.is_complete);
+        tip.block.work >= *self.leading_work.get_or_insert(tip.get_leading_work())
+            && !std::mem::replace(&mut self.is_restored, true)
     }
 
     /// Makes the node hear its peers again.
@@ -119,14 +140,22 @@ impl KnownPeers {
         self.answers.claimants.values().copied()
     }
 
-    /// Records the answer of `peer`, which has `key`, while the tip has `tip_work`.
-    pub fn record_answer(&mut self, key: PublicKey, peer: PeerObservation, tip_work: Work) {
-        let answers = &mut self.answers;
-        let Some(&is_voter) = self.keys.get(&key).filter(|_| !answers.is_complete) else { return };
-        answers.reached_voters.extend((is_voter && peer.claimed_work <= tip_work).then_some(key));
+    /// Records the answer of `peer` at `address`, while the tip has `tip_work`.
+    pub fn record_answer(&mut self, address: &PeerAddress, peer: PeerObservation, tip_work: Work) {
+        let (answers, is_voter) = (&mut self.answers, self.keys.get(&address.key));
+        let machine = self.machines.get(address);
+        if answers.is_complete || (is_voter.is_none() && machine.is_none()) {
+            return;
+        }
         if peer.claimed_work > tip_work {
-            answers.claimants.insert(key, peer);
-        } else if peer.status != SyncStatus::Behind && answers.heard_keys.insert(key) {
+            answers.claimants.insert(address.key, peer);
+            return;
+        }
+        answers.reached_machines.extend(machine.cloned());
+        if let Some(&is_voter) = is_voter
+            && peer.status != SyncStatus::Behind
+            && answers.heard_keys.insert(address.key)
+        {
             answers.heard_voter_count += usize::from(is_voter);
         }
     }
@@ -151,6 +180,7 @@ impl KnownPeers {
         let witnessed_work = self.answers.witnessed_work.get_or_insert(claimed_work);
         *witnessed_work = claimed_work.min(*witnessed_work);
         self.keys.extend(peers.iter().map(|peer| (peer.key, true)));
+        self.machines.extend(peers.iter().cloned());
         self.addresses.extend(peers);
         (self.voter_count, self.has_witness_voters) = (self.keys.len(), true);
     }
@@ -173,7 +203,11 @@ impl KnownPeers {
             return Vec::new();
         }
         if is_new_pass {
-            let is_unheard = |index: &usize| !answers.heard_keys.contains(&self.addresses[*index].key);
+            let is_unheard = |index: &usize| {
+                let address = &self.addresses[*index];
+                (self.keys.contains_key(&address.key) && !answers.heard_keys.contains(&address.key))
+                    || (self.machines.contains(address) && !answers.reached_machines.contains(address))
+            };
             answers.queue = (0..self.addresses.len()).filter(is_unheard).collect();
             answers.pass_count += 1;
         }
@@ -211,16 +245,17 @@ impl KnownPeers {
                 heard_count: self.answers.heard_voter_count,
                 required_count: self.count_required_voters(rules),
                 voter_count,
+                unreached_count: self.count_unreached_machines(),
             },
         })
     }
 
     /// Returns the status to announce in `stage`. A restored miner supports its tip at other nodes only once it has reached
-    /// every voter. It does not wait until those are heard, because two such miners would then wait for each other.
+    /// every machine. It does not wait until those are heard, because two such miners would then wait for each other.
     pub fn get_status(&self, rules: &ReadinessRules, stage: Stage) -> SyncStatus {
-        let lacks_voter = self.answers.reached_voters.len() < self.voter_count;
+        let lacks_machine = self.count_unreached_machines() > 0;
         match stage {
-            Stage::UnheardPeers { .. } if rules.is_miner && self.is_restored && lacks_voter => {
+            Stage::UnheardPeers { .. } if rules.is_miner && self.is_restored && lacks_machine => {
                 SyncStatus::Behind
             }
             _ => stage.get_status(),
@@ -232,6 +267,10 @@ impl KnownPeers {
             true => self.voter_count,
             false => (self.voter_count + 2 - usize::from(self.has_own_vote)) / 2,
         }
+    }
+
+    fn count_unreached_machines(&self) -> usize {
+        self.machines.len() - self.answers.reached_machines.len()
     }
 
     fn has_heard_all_peers(&self) -> bool {
@@ -262,9 +301,13 @@ impl KnownPeers {
                 || (witnessed_work.is_some_and(|work| work <= state.tip.block.work)
                     && self.has_heard_all_peers());
         }
-        self.has_awaited_minority(heard_voter_count >= self.count_required_voters(rules), rules, timer)
-            || self.has_heard_all_peers()
-            || (heard_voter_count == self.voter_count && has_finished_pass && !self.is_restored)
+        let has_all_machines = self.count_unreached_machines() == 0;
+        let is_sufficient =
+            heard_voter_count >= self.count_required_voters(rules) && (has_all_machines || !self.is_restored);
+        self.has_awaited_minority(is_sufficient, rules, timer)
+            || (has_all_machines
+                && (self.has_heard_all_peers()
+                    || (heard_voter_count == self.voter_count && has_finished_pass && !self.is_restored)))
     }
 
     fn has_follower_heard_enough(

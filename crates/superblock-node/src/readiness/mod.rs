@@ -19,12 +19,12 @@ mod timer;
 mod watchdog;
 
 pub(crate) use self::{
-    heavier_chains::{ChainEvent, ProvenChain},
+    heavier_chains::{ChainEvent, MINING_DELAY, ProvenChain},
     known_tips::KnownTips,
     monitor::{ReadinessMonitor, record_announcement},
     problems::ClearedProblem,
     progress::ChainProgress,
-    restore_marker::{renew_start_record, update_restore_marker},
+    restore_marker::{mark_backup, renew_start_record, update_restore_marker},
     seed_reports::{CLOCK_TOLERANCE, ClockStatus, SeedReports, TimeSample},
     watchdog::run_watchdog,
 };

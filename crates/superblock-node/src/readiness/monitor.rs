@@ -5,9 +5,11 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::OptionFuture;
 use superblock_wire::{PeerAddress, PublicKey};
 use tokio::{
     sync::{mpsc, watch},
+    task::JoinHandle,
     time::{Instant, sleep_until},
 };
 
@@ -17,11 +19,13 @@ use super::{
     clock_checks::{ClockChecks, MAXIMUM_TIP_LEAD},
     decision::{Observation, PeerKind, PeerObservation, ReadinessDecision, ReadinessRules, Stage},
     polls::PeerPolls,
+    restore_marker::set_restore_marker,
     seed_reports::{MAXIMUM_LAG, SeedClaim, Votes},
     timer::Timer,
 };
 use crate::{
     NodeConfig, NodeHandle, Snapshot,
+    blocking::run_blocking,
     chain_service::contains_block,
     claim_audit::LocalTip,
     peer::{
@@ -66,6 +70,8 @@ pub(crate) struct ReadinessMonitor {
     decision: ReadinessDecision,
     audits: ClaimAudits,
     clock_checks: ClockChecks,
+    /// The last change of the marker of a restore.
+    marker_task: Option<JoinHandle<()>>,
 }
 
 impl ReadinessMonitor {
@@ -78,6 +84,10 @@ impl ReadinessMonitor {
         let mut decision = ReadinessDecision::default();
         let marker_path = context.chain.directory.path().join(RESTORE_MARKER_NAME);
         decision.known_peers.is_restored = !matches!(marker_path.try_exists(), Ok(false));
+        // The published tip is below the stored one until a repair.
+        let published_tip = LocalTip::from(context.chain.handle.load_snapshot().prover());
+        let first_tip = LocalTip { block: context.chain.store.view().get_tip(), ..published_tip };
+        decision.known_peers.record_miner_tip(first_tip, false);
         Self {
             events,
             first_event: None,
@@ -95,6 +105,7 @@ impl ReadinessMonitor {
             decision,
             audits: ClaimAudits::new(context.clone(), config.peers.source_ip),
             clock_checks: ClockChecks::new(context.clone()),
+            marker_task: None,
             context,
         }
     }
@@ -182,6 +193,7 @@ impl ReadinessMonitor {
             clock_status,
         );
 
+        self.update_restore_state(&state);
         self.rules.seed_count = handle.lock_seed_reports().count_seeds();
         let mut stage = self.decision.find_stage(&self.rules, &state, &mut self.timer);
         self.update_audits(&snapshot, peers, &state, stage.is_none());
@@ -196,16 +208,7 @@ impl ReadinessMonitor {
             self.decision.reset_conditions(&self.rules);
             (stage, status) = (None, SyncStatus::Behind);
         }
-        if state.is_ready && state.is_tip_recent && std::mem::take(&mut self.decision.known_peers.is_restored)
-        {
-            let chain = chain.clone();
-            tokio::task::spawn_blocking(move || {
-                if let Err(error) = chain.directory.remove_file(RESTORE_MARKER_NAME) {
-                    tracing::warn!(file = RESTORE_MARKER_NAME, %error, "cannot remove the marker of a restore");
-                }
-            });
-        }
-        *chain.pending_work.lock() = self.decision.find_advancing_work(now).unwrap_or(0);
+        *chain.pending_chain.lock() = self.decision.heavier_chains.find_pending_chain(now);
         let mining_tip =
             self.decision.permits_mining(&self.rules, &state, &mut self.timer).then(|| snapshot.tip());
         if self.polls.is_round_finished() {
@@ -227,6 +230,21 @@ impl ReadinessMonitor {
         (snapshot, status)
     }
 
+    /// Sets and clears the marker of an outdated directory.
+    fn update_restore_state(&mut self, state: &Observation) {
+        let (known_peers, directory) = (&mut self.decision.known_peers, &self.context.chain.directory);
+        let is_current = state.is_ready && state.is_tip_recent;
+        if (is_current && std::mem::take(&mut known_peers.is_restored))
+            || (self.rules.is_miner && known_peers.record_miner_tip(state.tip, state.is_tip_recent))
+        {
+            let (directory, previous_task) = (directory.clone(), self.marker_task.take());
+            self.marker_task = Some(tokio::spawn(async move {
+                OptionFuture::from(previous_task).await;
+                run_blocking(move || set_restore_marker(&directory, !is_current)).await;
+            }));
+        }
+    }
+
     /// Records the finished polls, and connects to the peers that may have stable blocks which `snapshot` lacks.
     fn record_polls(&mut self, snapshot: &Snapshot, now: Instant) {
         let (tip, results) = (LocalTip::from(snapshot.prover()), self.polls.take_results());
@@ -243,7 +261,7 @@ impl ReadinessMonitor {
                 continue;
             }
             let peer = self.observe_peer(Some(address.key), &announcement, false);
-            self.decision.known_peers.record_answer(address.key, peer, tip.block.work);
+            self.decision.known_peers.record_answer(&address, peer, tip.block.work);
         }
     }
 
@@ -260,8 +278,11 @@ impl ReadinessMonitor {
         chains.record_tip(local, |block| contains_block(snapshot.view(), block.height, block.hash));
         // With a wrong clock the node defers valid blocks, so a lack of progress shows nothing about its seeds.
         let has_wrong_clock = chain.handle.problems().contains(Problem::ClockSkew);
-        let progress_time =
-            if has_wrong_clock { Some(now) } else { chains.progress_time.max(chains.block_time) };
+        let progress_time = if has_wrong_clock {
+            Some(now)
+        } else {
+            chains.progress_time.max(chains.block_time).max(chains.get_peer_report_time())
+        };
         let stored_tip = super::KnownTips::read_stored_tip(&chain.store.view());
         let mut known_tips = chain.handle.lock_known_tips();
         known_tips.record_stored_tip(stored_tip);

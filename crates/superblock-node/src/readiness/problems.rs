@@ -69,7 +69,7 @@ define_problems! {
     UnheardPeers as "unheard_peers": Stage,
     /// Too few peers confirm the tip.
     UnconfirmedTip as "unconfirmed_tip": Stage,
-    /// A repair or a merge of segments waits for free disk space.
+    /// A repair, a merge of segments or a heavier fork waits for free disk space.
     DiskFull as "disk_full": Warning,
     /// A repair, a merge or the transaction index could not be written.
     MaintenanceFailed as "maintenance_failed": Warning,

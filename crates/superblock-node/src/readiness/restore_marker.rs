@@ -6,14 +6,14 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use superblock_chain::{ChainView, Hash};
+use superblock_chain::{BlockReference, ChainView, Hash};
 use superblock_net::{FileAccess, read_bounded_file};
-use superblock_store::{DataDirectory, StoreError, StoreView};
+use superblock_store::{BACKUP_RECORD_FILE_NAMES, DataDirectory, StoreError, StoreView};
 
 use crate::{NodeConfig, data_files::replace_data_file_with, proof_cache::ProofCache, replace_data_file};
 
-/// A file with this name marks a data directory that is from a backup, is a copy, or has lost its chain. It is empty until the
-/// node has started. The node deletes it once it is ready with a recent tip.
+/// A file with this name marks a data directory that is from a backup, is a copy, has lost its chain, or is a miner's and has
+/// lacked over k old blocks. It is empty until the node has started. The node deletes it once it is ready with a recent tip.
 pub const RESTORE_MARKER_NAME: &str = "node.restored";
 const STARTED_TEXT: &str = "started\n";
 /// No backup has this file.
@@ -26,7 +26,7 @@ struct StartRecord {
     /// was written in place. A change of the owner or the mode keeps that time.
     creation_time: Option<SystemTime>,
     /// The stored tip at that time.
-    tip_hash: Hash,
+    tip: BlockReference,
     /// The value of `trusted_tip`, if it has not changed since the first start with this directory.
     ignored_tip: Option<Hash>,
 }
@@ -39,21 +39,45 @@ fn read_record(directory: &DataDirectory) -> Option<(StartRecord, bool)> {
     Some((record, record.creation_time != path.metadata().and_then(|file| file.created()).ok()))
 }
 
-fn write_record(directory: &DataDirectory, tip_hash: Hash, ignored_tip: Option<Hash>) -> io::Result<()> {
+fn write_record(directory: &DataDirectory, tip: BlockReference, ignored_tip: Option<Hash>) -> io::Result<()> {
     replace_data_file_with(directory, RECORD_NAME, FileAccess::Private, |file| {
-        let record = StartRecord { creation_time: file.metadata()?.created().ok(), tip_hash, ignored_tip };
+        let record = StartRecord { creation_time: file.metadata()?.created().ok(), tip, ignored_tip };
         file.write_all(&serde_json::to_vec(&record)?)
     })
     .inspect_err(|error| tracing::warn!(file = RECORD_NAME, %error, "cannot record the start"))
 }
 
 /// Moves the record to a new file if the stored tip has changed, so that an earlier copy of the running node's directory is detected too.
-pub(crate) fn renew_start_record(directory: &DataDirectory, tip_hash: Hash) {
+pub(crate) fn renew_start_record(directory: &DataDirectory, tip: BlockReference) {
     if let Some((record, false)) = read_record(directory)
-        && record.tip_hash != tip_hash
+        && record.tip != tip
     {
-        write_record(directory, tip_hash, record.ignored_tip).ok();
+        write_record(directory, tip, record.ignored_tip).ok();
     }
+}
+
+/// Writes or removes the marker of a running node.
+pub(super) fn set_restore_marker(directory: &DataDirectory, is_restored: bool) {
+    let result = match is_restored {
+        true => {
+            replace_data_file(directory, RESTORE_MARKER_NAME, STARTED_TEXT.as_bytes(), FileAccess::Private)
+        }
+        false => directory.remove_file(RESTORE_MARKER_NAME),
+    };
+    if let Err(error) = result {
+        tracing::warn!(file = RESTORE_MARKER_NAME, is_restored, %error, "cannot change the marker of a restore");
+    }
+}
+
+/// Marks `directory` if it has the files that describe a backup. Call this before the store is opened, which removes them.
+pub(crate) fn mark_backup(directory: &DataDirectory) -> Result<(), StoreError> {
+    let is_absent = |name| matches!(directory.path().join(name).try_exists(), Ok(false));
+    if BACKUP_RECORD_FILE_NAMES.into_iter().all(is_absent) {
+        return Ok(());
+    }
+    replace_data_file(directory, RESTORE_MARKER_NAME, &[], FileAccess::Private).map_err(|cause| {
+        StoreError::Io { operation: "create", path: directory.path().join(RESTORE_MARKER_NAME), cause }
+    })
 }
 
 /// Marks `directory` if it is a copy, or `view` has less work than its last run had, or is a miner's and has no blocks: such a node
@@ -69,7 +93,8 @@ pub(crate) fn update_restore_marker(
     let length = path.metadata().ok().map(|metadata| metadata.len());
     let last_record = read_record(directory);
     let cached_proof = ProofCache::new(directory.clone()).load_proof(view.consensus());
-    let is_replaced = last_record.is_some_and(|(_, is_copy)| is_copy)
+    let is_replaced = last_record
+        .is_some_and(|(record, is_copy)| is_copy || record.tip.work > view.get_tip().work)
         || cached_proof.is_some_and(|proof| proof.tip().header.work > view.get_tip().work);
     let is_new = length.is_none() && (is_replaced || (config.miner.is_some() && view.tip_height() == 0));
     let ignored_tip = match last_record {
@@ -92,7 +117,7 @@ pub(crate) fn update_restore_marker(
             .miner
             .map_or(Ok(ignored_tip), |_| Err(StoreError::Io { operation: "create", path, cause }));
     }
-    if write_record(directory, view.get_tip().hash, ignored_tip).is_ok() && (is_new || length == Some(0)) {
+    if write_record(directory, view.get_tip(), ignored_tip).is_ok() && (is_new || length == Some(0)) {
         write_marker(STARTED_TEXT.as_bytes()).ok();
     }
     Ok(ignored_tip)
@@ -131,6 +156,13 @@ mod tests {
             DirectoryLock::acquire(self.directory.path()).unwrap()
         }
 
+        /// Records another tip, which has `added_work` more than the stored one.
+        fn renew_record(&self, added_work: u128) {
+            let genesis = self.config.network.consensus.genesis().to_reference();
+            let tip = BlockReference { hash: Hash([1; 32]), work: genesis.work + added_work, ..genesis };
+            renew_start_record(&self.lock_directory().to_directory(), tip);
+        }
+
         /// Returns whether the directory is marked, and the ignored tip.
         fn start_node(&self) -> (bool, Option<Hash>) {
             let (lock, view) =
@@ -148,17 +180,25 @@ mod tests {
             let bytes = fs::read(&path).unwrap();
             match is_restarted {
                 true => assert_eq!(fixture.start_node(), (false, None)),
-                false => renew_start_record(&fixture.lock_directory().to_directory(), Hash([1; 32])),
+                false => fixture.renew_record(0),
             }
             fs::write(&path, bytes).unwrap();
             assert_eq!(fixture.start_node(), (true, None), "{is_restarted}");
         }
     }
 
+    /// A copy from before the upgrade has no record that could replace the present one.
+    #[test]
+    fn chain_with_less_work_than_the_record_is_marked() {
+        let fixture = Fixture::new();
+        fixture.renew_record(1);
+        assert_eq!(fixture.start_node(), (true, None));
+    }
+
     #[test]
     fn renewed_record_new_mode_or_new_lock_file_is_no_copy() {
         let fixture = Fixture::new();
-        renew_start_record(&fixture.lock_directory().to_directory(), Hash([1; 32]));
+        fixture.renew_record(0);
         fs::set_permissions(fixture.directory.path().join(RECORD_NAME), fs::Permissions::from_mode(0o660))
             .unwrap();
         fs::remove_file(fixture.directory.path().join(LOCK_FILE_NAME)).unwrap();

@@ -102,6 +102,7 @@ impl Driver {
             peer.deferred_timestamp.store(status.deferred_timestamp, Relaxed);
             *peer.proven_tip.lock() = status.proven_tip;
         }
+        self.context.chain.pending_headers.lock().record_view(&self.context.chain.store.view());
         actions.into_iter().for_each(|action| self.start_action(action));
         poll_time
     }
@@ -185,6 +186,10 @@ impl Driver {
                 drop((self.staged_blocks.remove(&download_id), self.repairs.remove(&download_id)))
             }
             Action::Close(peer_id, error) => self.peers[&peer_id].close(error),
+            Action::ShareHeaders(released) => {
+                let chain = &self.context.chain;
+                chain.pending_headers.lock().record_headers(released, &chain.store.view());
+            }
             Action::Report(event) => self.context.report_event(event),
             Action::ReportError(error) => self.context.chain.report_error(&error),
         }

@@ -88,7 +88,12 @@ pub(super) fn restore_kept_chains(context: &SyncContext) {
             tracing::warn!(?path, %error, "cannot restore the blocks that were in the future");
             // Damage to the copy alone is permanent, and must not keep the node unready.
             if !stored_view.list_damage().is_empty()
-                || matches!(error, StoreError::NoSpace { .. } | StoreError::StaleBranch { .. })
+                || matches!(
+                    error,
+                    StoreError::NoSpace { .. }
+                        | StoreError::NoSpaceForFork { .. }
+                        | StoreError::StaleBranch { .. }
+                )
             {
                 pending_work = pending_work.max(Some(kept.work));
             }

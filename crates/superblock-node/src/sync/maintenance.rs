@@ -86,7 +86,7 @@ pub(crate) async fn maintain_store(context: Arc<SyncContext>, corrupt_heights: m
         }),
         repeat_job(chain, PROOF_SAVE_INTERVAL, |chain| {
             chain.save_proof();
-            renew_start_record(&chain.directory, chain.store.view().get_tip().hash);
+            renew_start_record(&chain.directory, chain.store.view().get_tip());
             Ok(())
         }),
     );

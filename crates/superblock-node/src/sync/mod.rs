@@ -5,6 +5,8 @@ mod driver;
 mod fault_tests;
 mod future_chains;
 mod maintenance;
+mod peer_downloads;
+mod pending_headers;
 mod repair;
 mod table;
 #[cfg(test)]
@@ -18,7 +20,7 @@ use std::{
 
 use parking_lot::Mutex;
 use superblock_chain::Work;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 pub use self::future_chains::{KEPT_CHAIN_PREFIX, verify_kept_chains};
 use self::{driver::Event, table::DiskLimits};
@@ -26,6 +28,8 @@ pub(crate) use self::{
     driver::run_downloads,
     future_chains::{record_kept_work, remove_future_blocks},
     maintenance::maintain_store,
+    peer_downloads::follow_peer_download,
+    pending_headers::{PendingHeaders, read_pending_batch},
 };
 use crate::{
     NodeConfig,
@@ -48,6 +52,8 @@ pub(crate) struct SyncContext {
     download_sender: mpsc::Sender<Event>,
     /// Until [`run_downloads`] takes it.
     download_events: Mutex<Option<mpsc::Receiver<Event>>>,
+    /// The headers of peers' downloads are validated on one thread, in turn.
+    peer_download_thread: Semaphore,
 }
 
 impl SyncContext {
@@ -63,7 +69,15 @@ impl SyncContext {
             inbound_staging_limit: config.peers.inbound_staging_limit,
         };
         let (responder, download_events) = (Responder::new(chain.clone()), Mutex::new(Some(download_events)));
-        Self { chain, responder, disk_limits, events, download_sender, download_events }
+        Self {
+            chain,
+            responder,
+            disk_limits,
+            events,
+            download_sender,
+            download_events,
+            peer_download_thread: Semaphore::new(1),
+        }
     }
 
     /// Returns the Unix time after which a block is deferred.

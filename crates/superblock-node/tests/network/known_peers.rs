@@ -132,6 +132,65 @@ async fn miner_in_a_copy_of_its_directory_needs_every_voter() {
     assert_keeps_new_blocks(&miner).await;
 }
 
+#[tokio::test]
+async fn miner_that_starts_in_a_copied_backup_awaits_every_voter() {
+    let (old_chain, chain) = create_chains();
+    let (old_peer, peer) = (TestNode::start(&old_chain, &[]).await, start_peer(&chain).await);
+    let setup = create_listed_miner(&old_chain, &[old_peer.address(), peer.address()]);
+    std::fs::write(setup.config.data_directory.join(superblock_store::MANIFEST_FILE_NAME), "{}").unwrap();
+    let peer_setup = peer.stop().await;
+    let miner = setup.start().await.stop().await.start().await;
+    assert_awaits_peers(&miner).await;
+    let _peer = peer_setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
+}
+
+/// The only machine with the blocks has the key of a lagging peer, or of the miner.
+#[tokio::test]
+async fn restored_miner_awaits_every_listed_replica() {
+    let (old_chain, chain) = create_chains();
+    let check_replica = async |has_miner_key| {
+        let old_peer = TestNode::start(&old_chain, &[]).await;
+        let mut miner = start_peer(&old_chain).await;
+        let mut replica_setup = start_peer(&chain).await.stop().await;
+        let key_pair = if has_miner_key { &miner } else { &old_peer }.setup.config.key_pair.clone();
+        let replica_address = PeerAddress::from_key_pair(&key_pair, replica_setup.config.listen_address);
+        replica_setup.config.key_pair = key_pair;
+        miner.setup.config.network.peers =
+            vec![miner.address().clone(), old_peer.address().clone(), replica_address];
+        let setup = miner.stop().await.change_config(enable_mining);
+        std::fs::write(setup.config.data_directory.join(RESTORE_MARKER_NAME), []).unwrap();
+        let miner = setup.start().await;
+        assert_awaits_peers(&miner).await;
+        let _replica = replica_setup.start().await;
+        assert_keeps_new_blocks(&miner).await;
+    };
+    tokio::join!(check_replica(false), check_replica(true));
+}
+
+/// The blocks that the miner lacks show that its disk is not that of its last run. A restart must not hide that.
+#[tokio::test]
+async fn miner_that_has_taken_over_k_old_blocks_from_a_peer_awaits_every_voter() {
+    let (old_chain, lagging_chain) = create_chains();
+    let chain = extend_chain(&lagging_chain, 36);
+    let (lagging_peer, peer) = (TestNode::start(&lagging_chain, &[]).await, start_peer(&chain).await);
+    let setup = create_listed_miner(&old_chain, &[lagging_peer.address(), peer.address()]);
+    let peer_setup = peer.stop().await;
+    let miner = setup.start().await;
+    wait_until("the miner has the lagging peer's blocks", || {
+        miner.get_tip().work >= get_tip(&lagging_chain).work
+    })
+    .await;
+    assert_awaits_peers(&miner).await;
+    let marker_path = miner.setup.config.data_directory.join(RESTORE_MARKER_NAME);
+    wait_until("the directory is marked", || marker_path.exists()).await;
+    let miner = miner.stop().await.start().await;
+    assert_awaits_peers(&miner).await;
+    let _peer = peer_setup.start().await;
+    assert_keeps_new_blocks(&miner).await;
+    assert_eq!(miner.find_transaction(&build_transaction("extension", 137)), Some(137));
+}
+
 /// A new network's miner has the same inputs, and must start beside one dead node.
 #[tokio::test]
 #[should_panic(expected = "N49: ")]

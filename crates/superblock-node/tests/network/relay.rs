@@ -7,7 +7,7 @@ use superblock_node::peer::{
     link::Link,
     protocol::{
         Announcement, Message, POOL_UPDATE_MARKER, PeerRequest, PeerResponse, PoolUpdate, RankClass,
-        SaltedId, ShortId, SyncStatus,
+        SaltedId, ShortId, Subscription, SyncStatus,
     },
     respond_from_chain,
 };
@@ -130,6 +130,24 @@ async fn short_transaction_is_pushed_to_two_peers_and_announced_to_the_others() 
         pushed_count += update.transactions.len();
     }
     assert_eq!(pushed_count, 2);
+}
+
+/// Each push link brings a copy of a short transaction. With one for each node, they would not connect the network.
+#[tokio::test]
+#[should_panic(expected = "N7: ")]
+async fn node_invites_one_copy_of_each_short_transaction() {
+    let chain = create_chain(10, 0);
+    let (node, mut peers) = (start_node(&chain).await, Vec::new());
+    for _ in 0..8 {
+        peers.push(RelayPeer::connect(&node, &chain).await.0);
+    }
+    submit_transaction(&node, &build_payment(0, 256));
+    let mut copy_count = 0;
+    for peer in &mut peers {
+        let update = peer.read_news().await;
+        copy_count += usize::from(update.is_push_link && update.subscription == Subscription::Full);
+    }
+    assert!(copy_count <= 1, "N7: {copy_count} peers push each short transaction");
 }
 
 #[tokio::test]

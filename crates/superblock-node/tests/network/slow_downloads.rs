@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use superblock_chain::MemoryChain;
+use superblock_chain::{ChainView, MemoryChain};
 use superblock_node::{
     MinerConfig,
     peer::protocol::{PeerRequest, PeerResponse},
@@ -262,6 +262,56 @@ async fn miner_mines_nothing_while_its_only_peer_downloads_a_heavier_fork() {
         miner.find_transaction(&transaction).is_some() && miner.is_ready()
     })
     .await;
+}
+
+/// The downloading peer is the miner's seed or dials it. With `is_new`, it has no chain, and has stored a part of the fork.
+async fn check_miner_with_supporter_stops(is_outbound: bool, is_new: bool) {
+    let trunk = create_chain(100, 50);
+    let (old_chain, chain) = (extend_chain(&trunk, 50), mine_branch(&trunk, 100, 3000, 1, "fork"));
+    let create_setup = |chain, seeds: &[&PeerAddress]| {
+        NodeSetup::new(chain, seeds).change_config(|config| config.peers.is_discovery_enabled = false)
+    };
+    let supporter = create_setup(&old_chain, &[]).start().await;
+    let setup = create_setup(&old_chain, &[supporter.address()]).change_config(|config| {
+        config.miner = Some(MinerConfig { block_interval: Some(Duration::from_millis(200)) });
+    });
+    let miner = setup.start().await;
+    let count_mined_blocks = || miner.node.handle().metrics().mined_block_count.get();
+    wait_until("the miner mines", || count_mined_blocks() > 0).await;
+
+    let fork_prefix = MemoryChain::fork(Arc::new(chain.clone()), 120).unwrap();
+    let peer = create_setup(if is_new { &fork_prefix } else { &old_chain }, &[]).start().await;
+    let source = ScriptedPeer::new(&chain).filter_responses(|request, response| {
+        (!matches!(request, PeerRequest::Bodies(_))).then_some(response)
+    });
+    let source_address = source.start_listener().await;
+    peer.node.handle().replace_seeds(vec![source_address.clone()]);
+    wait_for_known_work(&peer, get_tip(&chain).work).await;
+    match is_outbound {
+        true => miner.node.handle().replace_seeds(vec![supporter.address().clone(), peer.address().clone()]),
+        false => peer.node.handle().replace_seeds(vec![source_address, miner.address().clone()]),
+    }
+    wait_until("the miner is unready", || !miner.is_ready()).await;
+    // The first batch of headers suffices.
+    wait_for_known_work(&miner, chain.read_record(1000).unwrap().header.work).await;
+    let block_count = count_mined_blocks();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(count_mined_blocks() <= block_count + 1, "the miner has started a new block");
+    peer.submit_chain(&chain).await;
+    let transaction = build_transaction("fork", 3051);
+    wait_until("the miner is ready on the fork", || {
+        miner.find_transaction(&transaction).is_some() && miner.is_ready()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn miner_with_a_supporter_mines_nothing_while_another_peer_downloads_a_heavier_fork() {
+    tokio::join!(
+        check_miner_with_supporter_stops(true, false),
+        check_miner_with_supporter_stops(false, false),
+        check_miner_with_supporter_stops(true, true),
+    );
 }
 
 #[tokio::test]

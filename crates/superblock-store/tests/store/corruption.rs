@@ -236,3 +236,31 @@ fn repair_writes_segments_of_at_most_16_mib_of_transactions() {
     drop(store);
     assert_eq!(Store::open(&directory, &consensus).unwrap().view().get_tip(), view.get_tip());
 }
+
+#[test]
+fn concurrent_branches_share_the_memory_of_one_segment() {
+    let (directory, consensus) = (tempfile::tempdir().unwrap(), build_consensus());
+    let limits = superblock_store::Limits {
+        tail_byte_count: 0,
+        segment_transaction_byte_count: 4 << 20,
+        ..Default::default()
+    };
+    let store = Store::open_with_limits(&directory, &consensus, limits).unwrap();
+    let mut state = store.view().load_parent_state(1).unwrap();
+    let mut branches = Vec::from_iter((0..8).map(|_| store.begin_branch(0).unwrap()));
+    for height in 0..200 {
+        let transactions = vec![Transaction(vec![height; 16 << 10])];
+        let timestamp = state.tip().header.timestamp + 60;
+        let block = Block {
+            connected: state.mine_block(timestamp, payload::compute_root(&transactions)),
+            transactions,
+        };
+        branches.iter_mut().for_each(|branch| branch.append_block(block.clone()).unwrap());
+        let paths = crate::model::list_segments(&directory);
+        let written_byte_count: u64 = paths.iter().map(|path| path.metadata().unwrap().len()).sum();
+        let byte_count = (8 * (u64::from(height) + 1) * (16 << 10)).saturating_sub(written_byte_count);
+        assert!(byte_count <= 6 << 20, "{byte_count} bytes are unwritten at height {height}");
+    }
+    let view = store.commit_branch(branches.remove(0)).unwrap();
+    assert_eq!(view.verify_chain(|_| {}).defects, []);
+}

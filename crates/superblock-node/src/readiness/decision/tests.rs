@@ -7,7 +7,7 @@ use super::*;
 use crate::{
     claim_audit::AuditedChain,
     readiness::{
-        ChainEvent, ProvenChain,
+        ChainEvent, MINING_DELAY, ProvenChain,
         heavier_chains::{CLOSE_RACE_INTERVAL, PROOF_TIMEOUT},
     },
 };
@@ -135,7 +135,7 @@ impl Simulation {
         let addresses = known_peers.begin_round(self.state.is_tip_recent, &mut timer);
         for address in &addresses {
             let answer = self.polled_peers.get(&address.key.0[0]);
-            answer.inspect(|peer| known_peers.record_answer(address.key, **peer, self.state.tip.block.work));
+            answer.inspect(|peer| known_peers.record_answer(address, **peer, self.state.tip.block.work));
             known_peers.finish_round(self.now);
             timer.next_deadline = Some(self.now);
         }
@@ -299,22 +299,67 @@ fn miner_continues_once_the_download_of_its_peers_has_stalled_but_awaits_a_finis
     assert_eq!(find_second_after_download(true, CLAIMED_WORK), Some(CLAIM_SECONDS));
 }
 
-/// A peer's report is unproved, so it must not replace the supporter that a starting miner needs.
+/// Returns the first second in which a miner mines. A peer reports the download of 10 blocks whose headers the miner has
+/// validated, which advances until `stall_second`. Another peer has `other_status`.
+fn find_second_after_proved_download(
+    is_ready: bool,
+    other_status: SyncStatus,
+    stall_second: u64,
+) -> Option<u64> {
+    let mut node = Simulation::with_downloading_peer(PeerKind::Inbound, 0, other_status);
+    node.state.is_ready = is_ready;
+    let (chain, start_time) = (create_chain(CLAIMED_WORK, true), node.now + Duration::from_secs(1));
+    (0..3600).find(|seconds| {
+        let advance_time = Some(start_time + Duration::from_secs(stall_second.min(*seconds)));
+        node.step(Some(ChainEvent::PeerDownloading { chain, block_count: 10, advance_time })).is_none()
+            || node.permits_mining()
+    })
+}
+
+#[test]
+fn starting_miner_mines_once_the_download_of_its_peers_has_stalled() {
+    assert_eq!(find_second_after_proved_download(false, SyncStatus::Behind, 0), Some(MINING_DELAY.as_secs()));
+}
+
+#[test]
+fn miner_stops_while_one_peer_catches_up_with_another_chain_and_one_supports_its_tip() {
+    let expected_second = 1000 + MINING_DELAY.as_secs();
+    assert_eq!(find_second_after_proved_download(true, SyncStatus::Ready, 1000), Some(expected_second));
+}
+
+#[test]
+fn false_progress_of_a_peer_stops_a_miner_for_one_delay_per_block() {
+    let expected_second = 11 * MINING_DELAY.as_secs() - 1;
+    assert_eq!(find_second_after_proved_download(true, SyncStatus::Ready, u64::MAX), Some(expected_second));
+}
+
+/// A report without headers is unproved, so it must not replace the supporter that a starting miner needs.
 #[test]
 #[should_panic(expected = "N71: ")]
-fn starting_miner_mines_once_the_download_of_its_peers_has_stalled() {
+fn starting_miner_mines_once_a_download_without_headers_has_stalled() {
     assert!(find_second_after_download(false, TIP_WORK).is_some(), "N71: no peer ever supports the tip");
 }
 
-/// The first peer may lie, and must not stop the miner. Here it is honest, and cannot forward its proof.
+/// The first peer may lie, and must not stop the miner. Here it is honest, and has only an audit, which it cannot forward.
 #[test]
 #[should_panic(expected = "N50: ")]
-fn miner_stops_while_one_peer_catches_up_with_another_chain_and_one_supports_its_tip() {
+fn miner_with_a_supporter_stops_before_its_peer_has_the_headers_of_a_heavier_chain() {
     let mut node = Simulation::with_downloading_peer(PeerKind::Seed, CLAIMED_WORK, SyncStatus::Ready);
     assert!(
         node.step(None).is_some(),
         "N50: the miner is ready, and can overtake the chain that its peer downloads"
     );
+}
+
+/// The peer first claims a part of the chain, without a proof in time, and then continues its download.
+#[test]
+fn claim_after_the_download_of_a_peer_gets_its_whole_wait() {
+    let mut node = Simulation::with_downloading_peer(PeerKind::Seed, CLAIMED_WORK, SyncStatus::Behind);
+    node.state.peers[0].claimed_work = TIP_WORK + 1;
+    assert!((0..100).all(|_| node.step(None).is_some() && !node.permits_mining()));
+    node.state.peers[0] = create_seed(1, CLAIMED_WORK, SyncStatus::Ready);
+    let second = (0..3600).find(|_| node.step(None).is_none() || node.permits_mining());
+    assert_eq!(second, Some(CLAIM_SECONDS));
 }
 
 #[test]
@@ -512,6 +557,18 @@ fn distant_chain_stops_any_miner_until_its_download_has_stalled() {
         }
         node.step(Some(create_blocks(TIP_WORK + 1, chain)));
         assert!(!node.permits_mining(), "the miner continues on a tip that is being replaced");
+    }
+}
+
+#[test]
+fn fork_that_does_not_fit_on_the_disk_stops_a_miner_although_its_blocks_are_repeated() {
+    let (mut node, chain) = (Simulation::with_claimant(PeerKind::Seed, true), create_chain(1500, true));
+    for seconds in 0..3600 {
+        let event = match seconds % 450 {
+            449 => ChainEvent::DiskFull,
+            index => create_blocks(501 + index, chain),
+        };
+        assert!(node.step(Some(event)).is_some() && !node.permits_mining(), "after {seconds} s");
     }
 }
 

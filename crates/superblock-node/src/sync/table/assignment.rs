@@ -27,7 +27,6 @@ const MAXIMUM_FAILURE_COUNT: u32 = 5;
 /// The failures after which a peer joins no download. An outbound peer joins an inbound one's only without any.
 const JOINING_FAILURE_COUNT: u32 = 3;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
-const STORE_ERROR_BACKOFF: Duration = Duration::from_secs(1);
 /// How often a deferred block is compared with the clock, which may step.
 const DEFERRAL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -193,8 +192,7 @@ impl Table {
     pub(super) fn release_peer(&mut self, peer_id: PeerId, is_excused: bool) {
         let download =
             &self.downloads[&self.context.peers[&peer_id].download_id.expect("the peer has a download")];
-        let (claim, has_store_error) =
-            (self.context.peers[&peer_id].announcement.tip, download.has_store_error);
+        let (claim, retry_delay) = (self.context.peers[&peer_id].announcement.tip, download.retry_delay);
         let deferral = download
             .deferral
             .as_ref()
@@ -204,8 +202,8 @@ impl Table {
             (self.leave_download(peer_id), self.context.now, self.context.stored_work);
         let peer = self.context.get_peer_mut(peer_id);
         (peer.assignment_time, peer.deferred_timestamp) = (now, deferred_timestamp);
-        let backoff = if has_store_error {
-            STORE_ERROR_BACKOFF
+        let backoff = if let Some(delay) = retry_delay {
+            delay
         } else if deferred_timestamp > 0 {
             peer.failure_count = 0;
             INITIAL_BACKOFF

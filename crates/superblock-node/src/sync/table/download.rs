@@ -15,13 +15,16 @@ use super::{
     sources::Sources,
 };
 use crate::{
-    chain_service::contains_block,
+    chain_service::{contains_block, get_retry_delay, is_replaced},
     peer::{
         Violation,
         protocol::{Announcement, HeaderBatch, MAXIMUM_RECENT_COUNT, PeerRequest},
     },
     readiness::{ChainEvent, ProvenChain},
-    sync::validate::{PendingBatch, ValidationJob, ValidationResult},
+    sync::{
+        pending_headers::ReleasedHeaders,
+        validate::{PendingBatch, ValidationJob, ValidationResult},
+    },
 };
 
 /// A long download is committed after this time, or after one full segment of the store.
@@ -73,7 +76,8 @@ pub(super) struct Download {
     pub has_lost_outbound_source: bool,
     /// Whether only the commit of the staged blocks remains.
     pub is_ending: bool,
-    pub has_store_error: bool,
+    /// Set after an error of the store, which is no failure of the sources.
+    pub retry_delay: Option<Duration>,
 }
 
 /// Returns the announced headers above `parent_height`, if those are all.
@@ -122,7 +126,7 @@ impl Download {
             suspended_work: base.work,
             has_lost_outbound_source: false,
             is_ending: false,
-            has_store_error: false,
+            retry_delay: None,
         }
     }
 
@@ -172,8 +176,9 @@ impl Download {
             match context.view.load_parent_state(search.common_height + 1) {
                 Ok(state) => self.headers = HeaderQueue::new(state),
                 Err(error) => {
-                    context.actions.push(Action::ReportError(error.into()));
-                    (self.is_ending, self.has_store_error) = (true, true);
+                    let error = error.into();
+                    (self.is_ending, self.retry_delay) = (true, Some(get_retry_delay(&error)));
+                    context.actions.push(Action::ReportError(error));
                 }
             }
             (self.base, self.staged_tip) = (self.headers.fork, self.headers.fork);
@@ -203,7 +208,7 @@ impl Download {
             && self.staged_tip.work <= context.stored_work
     }
 
-    /// Returns whether the store has obtained the blocks in another way.
+    /// Returns whether the store has obtained the blocks in another way, or has lost their parent in a reorg.
     fn is_obsolete(&self, context: &Context) -> bool {
         let (view, tip) = (&context.view, self.headers.validated_tip);
         match self.is_repair() {
@@ -211,7 +216,10 @@ impl Download {
                 !view.is_in_damaged_segment(self.goal.height)
                     || view.find_segment_last_hash(self.goal.height) != Some(self.goal.hash)
             }
-            false => tip != self.base && contains_block(view, tip.height, tip.hash),
+            false => {
+                (tip != self.base && contains_block(view, tip.height, tip.hash))
+                    || is_replaced(view, self.base.height, self.base.hash)
+            }
         }
     }
 
@@ -314,10 +322,12 @@ impl Download {
             if let Some(last_block) = last_block.filter(|_| !self.is_repair()) {
                 self.report_headers(context, &validated.blocks, last_block);
             }
+            let parent = (range.parent_height, self.headers.state.tip().hash);
             if let Some(mut blocks) =
                 self.headers.record_validation(pending, validated, is_proof, held_byte_limit)
             {
                 self.skip_stored_blocks(context, &mut blocks);
+                self.share_headers(context, parent, &blocks);
                 let stored_bodies = self.stored_bodies.as_deref().unwrap_or_default();
                 self.blocks.push_blocks(blocks, |record| {
                     stored_bodies.binary_search(&(record.header.height, record.payload_root)).is_ok()
@@ -332,6 +342,18 @@ impl Download {
                 return;
             }
         }
+    }
+
+    /// `blocks` are released. They follow `parent`, a height and a hash, unless their stored ones were skipped.
+    fn share_headers(&self, context: &mut Context, parent: (u64, Hash), blocks: &[Block]) {
+        let Some(last_block) = blocks.last().filter(|_| !self.is_repair()) else { return };
+        context.actions.push(Action::ShareHeaders(ReleasedHeaders {
+            parent: parent.max((self.base.height, self.base.hash)),
+            headers: blocks.iter().map(|block| block.connected.record.to_compact_header()).collect(),
+            last_block: last_block.connected.record.to_reference(),
+            base: self.base,
+            proven_work: self.headers.proven_tip.work,
+        }));
     }
 
     /// A false fork point must not make the sources send the bodies of stored blocks.
@@ -376,13 +398,8 @@ impl Download {
     fn build_proven_chain(&mut self, context: &Context, tip: BlockReference) -> ProvenChain {
         let view = &context.view;
         self.replacing_block.take_if(|block| contains_block(view, block.height, block.hash));
-        // A fork that is shallow in the stored chain can have stable blocks of its own.
-        let stable_height = view.consensus().get_stable_height(view.tip_height().max(tip.height));
-        let forking_block = self.first_new_block.filter(|block| {
-            block.height <= stable_height.min(view.tip_height())
-                && !contains_block(view, block.height, block.hash)
-        });
-        ProvenChain { tip, replacing_block: self.replacing_block.or(forking_block) }
+        let chain = ProvenChain::from_fork(view, tip, self.first_new_block);
+        ProvenChain { replacing_block: self.replacing_block.or(chain.replacing_block), ..chain }
     }
 
     /// Returns when the staged blocks must be committed, although more follow.

@@ -6,7 +6,7 @@ use superblock_store::StoreView;
 use crate::{chain_service::contains_block, peer::protocol::MAXIMUM_HASH_COUNT};
 
 /// Probes at doubling depths, then divides the remaining interval by 128 per round trip.
-pub(super) struct ForkSearch {
+pub(in crate::sync) struct ForkSearch {
     pub common_height: u64,
     last_candidate: u64,
     /// The heights of the next request, which are none once `common_height` is the result.

@@ -22,9 +22,14 @@ use superblock_chain::{BlockReference, ChainState, Hash, Work};
 use superblock_store::{Block, StoreError, StoreView};
 use tokio::time::Instant;
 
+pub(super) use self::fork::ForkSearch;
 use self::{download::Download, pacing::MinimumRate, sources::Sources};
-use super::validate::{PendingBatch, ValidationJob, ValidationResult};
+use super::{
+    pending_headers::ReleasedHeaders,
+    validate::{PendingBatch, ValidationJob, ValidationResult},
+};
 use crate::{
+    chain_service::get_retry_delay,
     peer::{
         PeerError, Violation,
         protocol::{Announcement, HeaderBatch, MAXIMUM_MESSAGE_BYTES, PeerRequest, PeerResponse},
@@ -93,6 +98,7 @@ pub(super) enum Action {
     /// The download has ended, and its staged blocks must be discarded.
     End(DownloadId),
     Close(PeerId, PeerError),
+    ShareHeaders(ReleasedHeaders),
     Report(ChainEvent),
     ReportError(StoreError),
 }
@@ -376,7 +382,11 @@ impl Table {
         let download = self.downloads.get_mut(&download_id).expect("a download outlasts its write");
         download.record_write(matches!(result, Ok(true)), self.context.now);
         if let Err(error) = result {
-            download.has_store_error = !matches!(error, StoreError::StaleBranch { .. });
+            download.retry_delay =
+                (!matches!(error, StoreError::StaleBranch { .. })).then(|| get_retry_delay(&error));
+            if matches!(error, StoreError::NoSpaceForFork { .. }) {
+                self.context.actions.push(Action::Report(ChainEvent::DiskFull));
+            }
             download.discard_staged_blocks();
             self.context.actions.push(Action::ReportError(error));
         }

@@ -52,7 +52,7 @@ impl Fixture {
                 }
                 Action::Write { job, .. } => self.writes.push(job),
                 Action::Close(peer_id, _) => self.closed_ids.push(peer_id),
-                Action::End(_) | Action::Report(_) | Action::ReportError(_) => {}
+                Action::End(_) | Action::ShareHeaders(_) | Action::Report(_) | Action::ReportError(_) => {}
             }
         }
         if has_validated {
