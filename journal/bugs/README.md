@@ -314,3 +314,4 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w70-unready-entry-keeps-websockets](w70-unready-entry-keeps-websockets.md) | W70, the node's part: an unready entry machine kept its WebSocket wallets |
 | [c8-links-exhaust-descriptors](c8-links-exhaust-descriptors.md) | C8: a scenario of 100 nodes with `link` ran out of descriptors |
 | [o53-parent-owner-redirects-root](o53-parent-owner-redirects-root.md) | O53: the owner of a data directory's parent directed root's commands |
+| [o54-refused-ring-writes](o54-refused-ring-writes.md) | O54: a ring whose writes all failed counted as working |

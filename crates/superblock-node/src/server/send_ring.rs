@@ -27,6 +27,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 struct SendRing {
     ring: Option<IoUring>,
     retry_time: Option<Instant>,
+    /// Until it is set, a refused write counts as a failure of the ring. Kernels before about 5.14 refuse each control message.
+    has_sent_reply: bool,
 }
 
 thread_local! {
@@ -109,6 +111,11 @@ pub(super) fn send_replies(
         let result = ring.and_then(|ring| {
             batches.try_fold(ring, |ring, (replies, results)| submit_replies(ring, socket, replies, results))
         });
+        state.has_sent_reply |= results.contains(&true);
+        let result = result.and_then(|ring| match state.has_sent_reply || replies.is_empty() {
+            true => Ok(ring),
+            false => Err(io::Error::other(format!("the kernel refused all {} writes", replies.len()))),
+        });
         state.retry_time = result.is_err().then(|| now + RETRY_INTERVAL);
         result.map(|ring| state.ring = Some(ring))
     });
@@ -160,6 +167,19 @@ mod tests {
     use std::{net::UdpSocket, os::fd::AsFd};
 
     use super::*;
+
+    /// The kernel refuses port 0 as an old one refuses every reply.
+    #[test]
+    fn refused_writes_are_a_failure_only_until_the_ring_has_sent_a_reply() {
+        let (socket, start_time) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Instant::now());
+        let send_reply = |port, interval_count| {
+            let mut replies = vec![(vec![1], ReplyPath::new(([127, 0, 0, 1], port).into(), None))];
+            send_replies(socket.as_fd(), &mut replies, start_time + RETRY_INTERVAL * interval_count).is_ok()
+        };
+        assert!(!send_reply(0, 0));
+        let has_io_uring = send_reply(socket.local_addr().unwrap().port(), 1);
+        assert_eq!(send_reply(0, 2), has_io_uring);
+    }
 
     #[test]
     #[expect(unsafe_code, reason = "io_uring has no safe interface")]
