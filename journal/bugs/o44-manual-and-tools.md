@@ -15,8 +15,8 @@ Found by a model that tested the operator's tools and wrote none of them.
 | The check called an idle entry's name `dead`, and failed. | A name without an address was a dead machine in every role. | For an entry it is `idle`. | `a_name_without_an_address_is_idle_for_an_entry_and_dead_for_a_peer` |
 | A peer's page called a staller a delay, while every sync refused. | The staller ignored UDP, the page's only source of claims. | While the page is viewed, the node asks up to 32 such peers by TCP. | `a_staller_that_ignores_udp_is_not_described_as_a_delay` |
 | A page's first view was "Healthy" with all entries down. | It showed the last result of any age, or none. | It waits 1 s for a result of the last 15 s, or says that it has none. | `the_first_view_is_not_healthy_while_the_only_entry_is_dead_or_hung` |
-| Pages were "Healthy" while browsers rejected the entry's certificate. | The probe accepted any, as native wallets do. | It checks the dates and the name. | `a_status_page_reports_what_keeps_only_browsers_from_an_entry` |
+| Pages were "Healthy" while browsers rejected the entry's certificate, or the entry relayed nothing. | The probe accepted any certificate, as native wallets do, and any answer. | It checks the dates and the name, and asks for 8 peers' claims. | `a_status_page_reports_what_keeps_only_browsers_from_an_entry` |
 
-**Cost.** The warning also appears for entries that are idle on purpose. A misspelled entry's name is `idle` too.
+**Cost.** The warning also appears for entries that are idle on purpose. A misspelled entry's name is `idle` too. A viewed page counts as a wallet at the machines that it asks for claims.
 
-**Limits.** A page does not see an untrusted issuer, a fault on a path that differs from its node's, or an entry that answers and cannot relay. That entry's own page shows the last.
+**Limits.** A page does not see an untrusted issuer, or a fault on a path that differs from its node's.

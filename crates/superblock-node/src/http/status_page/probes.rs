@@ -1,7 +1,7 @@
 //! Tests what wallets need and no other part of a node uses, while the status page is viewed: the listed entries, and the
 //! TCP claims of the peers that do not answer by UDP.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -13,7 +13,9 @@ use superblock_net::{
     websocket::{Stream, connect_websocket, find_certificate_defect},
 };
 use superblock_wire::{
-    EntryAddress, PeerAddress, PublicKey, Request, Response, decode, encode, message::MAXIMUM_MESSAGE_BYTES,
+    EntryAddress, PeerAddress, PublicKey, Request, Response, decode, encode,
+    message::MAXIMUM_MESSAGE_BYTES,
+    relay::{KeyPrefix, RelayRequest, shorten_key},
 };
 use tokio::{
     sync::watch,
@@ -31,6 +33,8 @@ const RESULT_LIFETIME: Duration = Duration::from_secs(15);
 const RESULT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The limit on the entries of each transport in one round.
 const ENTRY_LIMIT: usize = 8;
+/// The peers whose claims an entry is asked for, as many as a wallet draws.
+const RELAYED_PEER_LIMIT: usize = 8;
 /// The limit on the peers in one round.
 const PEER_LIMIT: usize = 32;
 
@@ -80,11 +84,22 @@ async fn send_request(node: &NodeHandle, address: &EntryAddress, request: Reques
     decode(&timeout(ROUND_DURATION, exchange).await.ok()??.1).ok()
 }
 
-/// Returns whether `entries` is not empty, and none of them answers. An unready one refuses a WebSocket.
-async fn are_all_down(node: &NodeHandle, entries: &[EntryAddress]) -> bool {
-    let probes =
-        FuturesUnordered::from_iter(entries.iter().map(|entry| send_request(node, entry, Request::Details)));
-    !entries.is_empty() && !probes.any(|response| std::future::ready(response.is_some())).await
+/// Returns whether `entry` answers. A browser cannot ask the peers, so a WebSocket must also relay a claim of one of `peers`.
+async fn is_serving(node: &NodeHandle, entry: &EntryAddress, peers: &[KeyPrefix]) -> bool {
+    let request = match entry.websocket.is_some() && !peers.is_empty() {
+        true => Request::Relay(RelayRequest { nonce: rand::random(), peers: peers.to_vec() }),
+        false => Request::Details,
+    };
+    match send_request(node, entry, request).await {
+        Some(Response::RelayedClaims(reply)) => reply.list_claims().next().is_some(),
+        response => response.is_some(),
+    }
+}
+
+/// Returns whether `entries` is not empty, and none of them [is serving](is_serving).
+async fn are_all_down(node: &NodeHandle, entries: &[EntryAddress], peers: &[KeyPrefix]) -> bool {
+    let probes = FuturesUnordered::from_iter(entries.iter().map(|entry| is_serving(node, entry, peers)));
+    !entries.is_empty() && !probes.any(std::future::ready).await
 }
 
 /// Returns a sentence if browsers reject the certificate of `entry`, which native wallets accept.
@@ -104,13 +119,17 @@ async fn probe_entries(node: NodeHandle) -> Vec<String> {
         let entries = list.roles.entries.iter().filter(|entry| entry.websocket.is_some() == uses_websocket);
         entries.cloned().choose_multiple(&mut rand::rng(), ENTRY_LIMIT)
     });
+    let keys = BTreeSet::from_iter(list.peers.iter().map(|peer| shorten_key(&peer.key)));
+    let peers = keys.into_iter().choose_multiple(&mut rand::rng(), RELAYED_PEER_LIMIT);
     let (lacks_websocket, lacks_direct, certificate_warnings) = tokio::join!(
-        are_all_down(&node, &websocket_entries),
-        are_all_down(&node, &direct_entries),
+        are_all_down(&node, &websocket_entries, &peers),
+        are_all_down(&node, &direct_entries, &peers),
         join_all(websocket_entries.iter().map(|entry| check_certificate(&node, entry))),
     );
     let warnings = [
-        lacks_websocket.then(|| "No WebSocket entry answers this node. Browsers need one.".to_owned()),
+        lacks_websocket.then(|| {
+            "No WebSocket entry answers this node with a peer's claim. Browsers need one.".to_owned()
+        }),
         lacks_direct.then(|| "No entry answers this node by TCP, so entries add no capacity.".to_owned()),
     ];
     warnings.into_iter().chain(certificate_warnings).flatten().collect()

@@ -161,15 +161,22 @@ async fn a_status_page_reports_what_keeps_only_browsers_from_an_entry() {
             ..NetworkFile::new(peer.consensus.clone())
         };
         peer.node.peer_list().set_configured_peers(&network, &[]);
+        network
     };
-    list_entry("127.0.0.1");
+    let network = list_entry("127.0.0.1");
     // The certificate lasts 30 days from now.
     peer.node.clock().set_offset(31 * 86_400);
     let browser = Browser::start();
     browser.open_page(peer.http_address);
     browser.wait_for_text(".banner", "its certificate has expired").await;
+    // Without the list, the entry relays no claim.
+    browser.wait_for_text(".banner", "No WebSocket entry answers").await;
+    entry.node.peer_list().set_configured_peers(&network, &[]);
     peer.node.clock().set_offset(0);
-    wait_until(async || !browser.read_text(".banner").contains("certificate")).await;
+    wait_until(async || {
+        !["certificate", "WebSocket"].iter().any(|text| browser.read_text(".banner").contains(text))
+    })
+    .await;
     list_entry("localhost");
     browser.wait_for_text(".banner", "its certificate is for another name").await;
     entry.node.set_draining(true);
