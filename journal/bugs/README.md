@@ -126,6 +126,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w62-cancellation-permits-second-payment](w62-cancellation-permits-second-payment.md) | W62: a cancelled first attempt raises an error, and is mined |
 | [w63-withdrawal-in-other-tab](w63-withdrawal-in-other-tab.md) | W63: a tab transmits a send that another tab has withdrawn |
 | [w64-cancelled-send-lost-on-full-disk](w64-cancelled-send-lost-on-full-disk.md) | W64: a send that is cancelled on a full disk is lost silently |
+| [w60-websocket-wallet-cannot-complain](w60-websocket-wallet-cannot-complain.md) | W60: a WebSocket wallet could not complain |
 | [w65-restored-state-unreported](w65-restored-state-unreported.md) | W65, K9: a restored or deleted state gives no `state_recovery` |
 | [w66-notices-lost-by-kill-or-eviction](w66-notices-lost-by-kill-or-eviction.md) | W66, K10: a kill or an eviction loses a notice |
 | [w67-repeated-payment](w67-repeated-payment.md) | W67: one hostile peer lowered the count of a repeated payment |
@@ -150,6 +151,9 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w92-entry-decides-confirmations-and-lists](w92-entry-decides-confirmations-and-lists.md) | W92 to W94: a listed entry changed a payment's status, withheld a list, or delayed every sync |
 | [w95-entries-delay-or-divert-polls](w95-entries-delay-or-divert-polls.md) | W95, W96: dead entries delayed a follower, and a stale machine sent its polls to the peers |
 | [w97-lock-file-revives-withdrawal](w97-lock-file-revives-withdrawal.md) | W97: the lock file of 0.4.0 revives a resumed withdrawal (open) |
+| [w101-websocket-wallet-verifies-lighter-side](w101-websocket-wallet-verifies-lighter-side.md) | W101, W104: a WebSocket hid the heavier side of a partition |
+| [w102-confirm-panics-at-leading-entry](w102-confirm-panics-at-leading-entry.md) | W102: a confirmation panicked if the entry led the peers |
+| [w103-list-locks-out-websocket-wallets](w103-list-locks-out-websocket-wallets.md) | W103: one list with a wrong WebSocket entry locked browsers out |
 | [w120-large-state-in-chromium](w120-large-state-in-chromium.md) | W120: in Chromium, a state of over 64 KiB was unreadable |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |

@@ -238,7 +238,11 @@ impl Network<'_> {
         let setup = self.setup;
         let monitor =
             endpoint.peer.checked_sub(setup.peers.len()).filter(|index| *index < setup.monitors.len());
-        let monitor = monitor.expect("the client complains only to monitors");
+        let node_count = setup.peers.len() + setup.monitors.len() + setup.entries.len();
+        assert!(
+            monitor.is_some() || endpoint.peer >= node_count - setup.websocket_count,
+            "the client complains only to monitors and WebSocket entries"
+        );
         let peer = setup.find_peer(&complaint.peer).expect("the client complains only about peers");
         let key_pair = setup.get_key_pair(peer);
         let verified = complaint.verify(
@@ -247,6 +251,8 @@ impl Network<'_> {
             &key_pair.signing_key(),
         );
         let (claim, details) = verified.expect("the client forwards only authentic claims");
+        // An entry can drop it.
+        let Some(monitor) = monitor else { return };
         let is_known = |index: usize| {
             self.relays.attestations.iter().any(|own| {
                 own.monitor == index && complaint.seed.challenges.contains(&own.attestation.challenge)

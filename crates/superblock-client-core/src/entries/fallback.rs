@@ -12,8 +12,8 @@ use super::EntrySearch;
 use crate::{
     candidates::CandidateList,
     entry_order::EntryOrder,
-    requests::{PlainRequest, Protocol, RequestTable},
-    scheduler::{Need, Priority, Requester, Scheduler},
+    requests::{Carrier, PlainRequest, Protocol, RequestTable},
+    scheduler::{Requester, Scheduler},
 };
 
 /// The silence of the other carriers before the first hello. It allows a lost datagram, and then a connection at 200 ms.
@@ -126,6 +126,14 @@ impl EntrySearch {
         )
     }
 
+    /// Returns the next few WebSocket machines that have answered no hello.
+    pub(crate) fn list_unheard_websockets(&self, table: &RequestTable) -> impl Iterator<Item = Endpoint> {
+        let machines = self.fallback.machines.iter().copied();
+        machines
+            .filter(|endpoint| table.get_machine(*endpoint).greeting.is_none())
+            .take(WEBSOCKET_MACHINE_LIMIT)
+    }
+
     /// Returns the machines that can replace the peers for queries, one for each key and the answering ones first.
     pub(crate) fn list_query_entries(&self, table: &RequestTable) -> Vec<Endpoint> {
         let (mut machines, mut entries) = (self.fallback.machines.clone(), Vec::<Endpoint>::new());
@@ -207,11 +215,10 @@ impl EntrySearch {
             endpoints = [peers, endpoints].concat();
         }
         for endpoint in endpoints {
-            let (table, protocol) = requester.split_mut();
             let hello = PlainRequest::Hello { wait_limit: None, witnesses: Default::default() };
-            let id = table.insert_plain(protocol.timeouts_mut(), endpoint, hello, false);
+            let id = table.insert_plain(protocol.timeouts_mut(), endpoint, hello, self.uses_datagrams);
             self.fallback.hello_ids.push(id);
-            scheduler.serve_requests(requester, Need::new(&[id], Priority::Once));
+            table.send(protocol, id, Carrier::Stream);
         }
     }
 

@@ -522,7 +522,9 @@ impl Exchanges {
         }
     }
 
+    /// Replaces any open round of that peer.
     fn start_round(&mut self, endpoint: Endpoint, round: Round) {
+        self.requests.end_attempts(endpoint.peer, |_| true);
         let stage = match self.get_state(endpoint.peer) {
             ExchangeState::Idle(claim) => Stage::Ready(claim),
             _ => Stage::AwaitingClaim,

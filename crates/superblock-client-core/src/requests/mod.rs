@@ -41,6 +41,9 @@ pub(crate) use self::{
 };
 use self::{body::Body, datagrams::SentDatagram, round_trip::RoundTripEstimate, streams::Connection};
 
+/// A browser receives no datagram, so its module omits their decoding.
+pub(crate) const HAS_DATAGRAMS: bool = !cfg!(target_family = "wasm");
+
 /// The content of the requests in a table. It ends a request with [`Timeouts::record_answer`] or
 /// [`Timeouts::cancel_request`].
 pub(crate) trait Protocol {
@@ -498,6 +501,7 @@ impl RequestTable {
                 | Input::Disconnect { failure: ConnectionFailure::Local, .. }
         );
         match *input {
+            Input::Datagram(_) if !HAS_DATAGRAMS => {}
             Input::Datagram(datagram) => self.receive_datagram(protocol, datagram),
             Input::DatagramError(endpoint) => self.record_send_error(protocol.timeouts_mut(), endpoint),
             Input::UnsentDatagram(endpoint) => protocol.timeouts_mut().record_unsent_datagram(endpoint),

@@ -1,6 +1,8 @@
 //! Which list of peers a wallet uses, and which signed list may replace it.
 
-use superblock_wire::{NetworkFile, PeerAddress, PeerList, PeerListError, Roles, SignedPeerList, SigningKey};
+use superblock_wire::{
+    EntryAddress, NetworkFile, PeerAddress, PeerList, PeerListError, Roles, SignedPeerList, SigningKey,
+};
 
 use super::{SignedList, State};
 
@@ -118,6 +120,18 @@ impl ListRules<'_> {
     pub fn list_shipped_peers(&self, list: &PeerList) -> Vec<PeerAddress> {
         let is_missing = |peer: &&PeerAddress| list.version > 0 && !list.peers.contains(peer);
         self.network.peers.iter().filter(is_missing).cloned().collect()
+    }
+
+    /// Returns the same for its WebSocket entries. A list with a wrong address would otherwise lock a browser out for good.
+    pub fn list_shipped_entries(&self, list: &PeerList) -> Vec<EntryAddress> {
+        let mut entries = self.network.roles.list_websocket_entries();
+        entries.retain(|entry| list.version > 0 && !list.roles.entries.contains(entry));
+        entries
+    }
+
+    /// Returns whether the network file has further sources for a list than `list`.
+    pub fn has_shipped_sources(&self, list: &PeerList) -> bool {
+        !self.list_shipped_peers(list).is_empty() || !self.list_shipped_entries(list).is_empty()
     }
 
     /// Stores the list in `bytes` if it is newer than that of `state`, and returns whether it is. Returns `None` if no

@@ -260,6 +260,12 @@ impl<P: Platform> Attempt<'_, P> {
                     return Ok(());
                 }
                 Ok(_) => ListTrigger::VerifiedSync(&outcome.peers, outcome.entry),
+                Err(_)
+                    if !has_answer && !client.get_list_rules().list_shipped_entries(&run.list).is_empty() =>
+                {
+                    Box::pin(client.fetch_shipped_list(state, &run.list, self.deadline)).await;
+                    return Ok(());
+                }
                 Err(_) => queries.draw_shipped_sources(&run.list, &outcome.peers),
             };
             queries.update_list(state, trigger).await

@@ -37,7 +37,7 @@ impl<P: Platform> Wallet<P> {
         let rules = self.get_list_rules();
         let mut list = rules.select_list(&state);
         let mut drawn = draw_peers(&list.peers, &mut create_generator());
-        let mut has_other_peers = !rules.list_shipped_peers(&list).is_empty();
+        let mut has_other_peers = rules.has_shipped_sources(&list);
         let (mut deadline, mut restart_count) = (start.saturating_add(timeout), 0);
         let budget = TrafficBudget::new(self.tickets.clone());
         let session = loop {
@@ -99,7 +99,7 @@ impl<P: Platform> Wallet<P> {
                 }
                 Ok(_)
                     if has_other_peers
-                        && !prefers_websocket
+                        && (!prefers_websocket || offer.receipts.is_empty())
                         && 2 * offer.count_acceptances() <= group_size =>
                 {
                     has_other_peers = false;
@@ -128,12 +128,22 @@ impl<P: Platform> Wallet<P> {
         deadline
     }
 
-    /// Asks the peers of the network file for a newer list than the stored `list`, as an undecided sync does: an
+    /// Asks the peers and WebSocket entries of the network file for a newer list than the stored `list`: an
     /// updated app can ship the only live ones. Returns the bytes that this took.
-    async fn fetch_shipped_list(&self, state: &mut State, list: &PeerList, deadline: Duration) -> u64 {
-        let mut session = self.create_session(&[], Vec::new());
+    pub(super) async fn fetch_shipped_list(
+        &self,
+        state: &mut State,
+        list: &PeerList,
+        deadline: Duration,
+    ) -> u64 {
+        let mut session = self.create_session(&[], self.get_list_rules().list_shipped_entries(list));
         let (base, monitor, interruption) = (state.clone(), session.create_monitor(), Flag::default());
         let mut queries = Queries::new(self, &mut session, deadline, &interruption);
+        // Otherwise the queries fall back to the entries.
+        if self.get_list_rules().list_shipped_peers(list).is_empty() {
+            let indexes = queries.session.build_candidate_list().get_websocket_indexes();
+            queries.entries.extend(indexes.map(|peer| Endpoint { peer, replica: 0 }));
+        }
         let trigger = queries.draw_shipped_sources(list, &[]);
         or(async { _ = queries.update_list(state, trigger).await }, monitor.wait_for_failure()).await;
         let publisher = ListPublisher::from_network(&self.network);

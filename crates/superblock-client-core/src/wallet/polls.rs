@@ -8,7 +8,7 @@ use std::{future::pending, time::Duration};
 
 use futures_lite::future::{or, zip};
 use litemap::LiteMap;
-use rand::{Rng, seq::SliceRandom};
+use rand::Rng;
 use superblock_chain::Work;
 use superblock_wire::{Challenge, EntryAddress, NonceSeed, PeerList, PublicKey};
 
@@ -130,33 +130,43 @@ impl Poller {
         self.failed_machines.contains(machine) || self.stale_entries.contains(machine)
     }
 
+    /// Adds up to `count` random ones of `candidates` to `machines`, the avoided and the penalized ones last.
+    fn add_machines(
+        &self,
+        machines: &mut Vec<EntryAddress>,
+        mut candidates: Vec<&EntryAddress>,
+        count: usize,
+    ) {
+        let mut generator = create_generator();
+        for _ in 0..count {
+            let index = (0..candidates.len()).min_by_key(|index| {
+                let is_penalized = self.penalties.contains_key(&candidates[*index].node.key);
+                (self.is_avoided(candidates[*index]), is_penalized, generator.random::<u32>())
+            });
+            machines.extend(index.map(|index| candidates.swap_remove(index).clone()));
+        }
+    }
+
     /// Returns the machines of the next poll, in the order in which they are asked.
     fn select_machines(&self, list: &PeerList, websocket_use: WebSocketUse) -> Vec<EntryAddress> {
-        let (entries, websocket_entries) =
-            list.roles.entries.iter().cloned().partition(|entry| entry.websocket.is_none());
-        let mut peers = self.peers.clone();
-        if peers.is_empty() {
-            peers.extend(list.peers.iter().cloned().map(EntryAddress::from));
-        }
-        let mut groups = [entries, peers, websocket_entries];
-        for group in &mut groups {
-            group.shuffle(&mut create_generator());
-            // The order among equals is still random, because it does not depend on the machines.
-            group.sort_unstable_by_key(|machine| {
-                (self.is_avoided(machine), self.penalties.contains_key(&machine.node.key))
-            });
-        }
-        let [mut entries, mut peers, mut websocket_entries] = groups;
-        peers.truncate(usize::from(websocket_use != WebSocketUse::Exclusive));
+        let listed_peers = Vec::from_iter(list.peers.iter().cloned().map(EntryAddress::from));
+        let peers = Vec::from_iter(if self.peers.is_empty() { &listed_peers } else { &self.peers });
+        let (mut entries, websocket_entries): (Vec<_>, Vec<_>) =
+            list.roles.entries.iter().partition(|entry| entry.websocket.is_none());
+        let mut machines = Vec::new();
         if websocket_use != WebSocketUse::Fallback && !websocket_entries.is_empty() {
-            websocket_entries.truncate(MACHINE_LIMIT - peers.len());
-            return [websocket_entries, peers].concat();
+            let peer_count = usize::from(websocket_use == WebSocketUse::Preferred);
+            self.add_machines(&mut machines, websocket_entries, MACHINE_LIMIT - peer_count);
+            self.add_machines(&mut machines, peers, peer_count);
+        } else {
+            // After a miss all entries may be dead, or the network may have begun to pass only the WebSocket.
+            let websocket_count = usize::from(self.missed_count > 0);
+            entries.retain(|entry| !self.is_avoided(entry) || peers.iter().all(|peer| self.is_avoided(peer)));
+            self.add_machines(&mut machines, entries, MACHINE_LIMIT - 1 - websocket_count);
+            self.add_machines(&mut machines, peers, 1);
+            self.add_machines(&mut machines, websocket_entries, websocket_count);
         }
-        // After a miss all entries may be dead, or the network may have begun to pass only the WebSocket.
-        websocket_entries.truncate(usize::from(self.missed_count > 0));
-        entries.truncate(if self.missed_count > 0 { 1 } else { 2 });
-        entries.retain(|entry| !self.is_avoided(entry) || peers.iter().all(|peer| self.is_avoided(peer)));
-        [entries, peers, websocket_entries].concat()
+        machines
     }
 
     /// Polls every `interval` until a machine answers.

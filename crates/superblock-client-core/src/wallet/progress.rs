@@ -7,6 +7,7 @@ use superblock_wire::{EntryAddress, datagram::DatagramReply};
 use super::{Flag, NetworkFailure, NetworkMonitor, Phase, Platform, Progress, Wallet};
 use crate::{
     query::QUERY_TIMEOUT,
+    requests::HAS_DATAGRAMS,
     sync::{Action, ConnectionId, Input, StateMachine, SyncMachine, SyncOutcome},
 };
 
@@ -73,7 +74,7 @@ impl<P: Platform, M: NetworkMonitor> StateMachine for ProgressMachine<'_, P, M> 
     fn handle_input(&mut self, now: Duration, input: Input<'_>) {
         self.now = now;
         *self.has_reply = *self.has_reply
-            || matches!(input, Input::Datagram(bytes) if DatagramReply::decode(bytes).is_some());
+            || matches!(input, Input::Datagram(bytes) if HAS_DATAGRAMS && DatagramReply::decode(bytes).is_some());
         let byte_count = match input {
             Input::Datagram(bytes) | Input::Message(_, bytes) => bytes.len(),
             _ => 0,

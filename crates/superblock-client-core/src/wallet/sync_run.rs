@@ -134,7 +134,7 @@ impl<P: Platform> Wallet<P> {
         let list_fallback = ListFallback {
             time: timeout - QUERY_TIMEOUT.min(timeout / 4),
             known_version: self.get_list_rules().find_known_version(state).unwrap_or(u64::MAX),
-            has_other_peers: !self.get_list_rules().list_shipped_peers(list).is_empty(),
+            has_other_peers: self.get_list_rules().has_shipped_sources(list),
         };
         let machine = context.evidence.sync.as_deref_mut().expect("`start_sync` has created it");
         let monitor = session.create_monitor();

@@ -320,3 +320,21 @@ async fn follower_reports_the_loss_of_all_entries_and_their_return_within_10_s()
     }
     assert!(failures.is_empty(), "O47:\n{}", failures.join("\n"));
 }
+
+/// The sync verifies the entry's tip, so the entry is among its reported peers too.
+#[tokio::test(start_paused = true)]
+async fn slow_entry_that_leads_the_peers_confirms_a_payment() {
+    for delay in (100..=900).step_by(100).map(Duration::from_millis) {
+        let mut network = TestNetwork::new(PEER_COUNT as u8 + 1);
+        network.network_file.roles.entries = vec![network.network_file.peers.remove(PEER_COUNT).into()];
+        let entry = &network.peers[PEER_COUNT];
+        entry.set_prover(&build_main_prover(TIP_HEIGHT + 100));
+        entry.set_behavior(move |request| match request {
+            Request::Inclusion { .. } => Reaction::AnswerAfter(delay),
+            _ => Reaction::Answer,
+        });
+        let id = build_transaction("main", TIP_HEIGHT + 50).compute_id();
+        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+        assert!(report.confirmation.is_some(), "W102: {delay:?}");
+    }
+}

@@ -235,3 +235,41 @@ async fn entry_delivers_a_list_that_has_replaced_the_monitors_or_all_nodes() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn shipped_entry_replaces_a_list_whose_entry_is_wrong_or_missing() {
+    for (has_entry, is_send) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut firewall, publisher) = (Firewall::new(3), KeyPair::from_private_key([200; 32]));
+        let file = &mut firewall.network.network_file;
+        (file.publisher, file.minimum_list_version) = (Some(publisher.signing_key()), 1);
+        let list = PeerList { version: 5, peers: file.peers.clone(), roles: file.roles.clone() };
+        let mut wrong_list = PeerList { version: 4, ..list.clone() };
+        wrong_list.roles.entries[0].node.key = KeyPair::from_private_key([100; 32]).public_key();
+        wrong_list.roles.entries.truncate(has_entry.into());
+        let [text, wrong_text] =
+            [list, wrong_list].map(|list| list.sign(file.genesis_hash(), &publisher).unwrap().to_toml());
+        firewall
+            .network
+            .peers
+            .iter()
+            .for_each(|node| *node.peer_list.lock().unwrap() = (5, Some(text.clone())));
+        let client = firewall.open_client();
+        assert!(client.import_peer_list(&wrong_text).await.unwrap());
+        if is_send {
+            let report = client.send(b"a", TIMEOUT).await.unwrap();
+            assert_eq!(report.status, SendStatus::Pending, "W103: has_entry {has_entry}: {report:?}");
+        }
+        let report = client.sync(TIMEOUT).await.unwrap();
+        assert!(report.result.is_ok() && report.list_version == 5, "W103: has_entry {has_entry}: {report:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn entry_gets_the_complaint_about_a_staller() {
+    let firewall = Firewall::new(3);
+    firewall.network.peers[0].set_prover(&build_main_prover(TIP_HEIGHT + 100));
+    assert!(firewall.open_client().sync(TIMEOUT).await.unwrap().result.is_err());
+    let complaints = firewall.network.peers[PEER_COUNT].complaints.lock().unwrap().clone();
+    let staller = superblock_wire::relay::shorten_key(&firewall.network.network_file.peers[0].key);
+    assert!(complaints.iter().any(|complaint| complaint.peer == staller), "W60");
+}

@@ -371,6 +371,7 @@ impl Session<'_> {
                 Request::Attest(request) => vec![self.relay_request(Subject::Attestation, request).await?],
                 Request::Complaint(complaint) => {
                     self.server.node.monitor().add_complaint(Sender::Connection(self.source), complaint);
+                    self.server.relay.forward_complaint(complaint).await;
                     self.responder.build_responses(source, &Request::Details)?
                 }
                 request => self.responder.build_responses(source, request)?,

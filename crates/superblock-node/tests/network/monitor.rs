@@ -311,6 +311,24 @@ async fn only_a_fresh_authentic_complaint_about_a_blocking_claim_marks_a_peer() 
     wait_for_status(&monitors[2], &mock.address, ("down", &["unserved_claim"])).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn entry_forwards_a_complaint_to_the_monitors() {
+    let network = Network::start(1).await;
+    let (mut list, monitor) = (network.create_list(0, &network.monitors), &network.monitors[0]);
+    let entry = list.peers.remove(3);
+    list.roles.entries.push(entry.clone().into());
+    network.configure_list(list);
+    let heavier = build_prover(&extend_chain(&network.chain, 5));
+    wait_for("the monitor accepts a complaint", async || {
+        let challenge = network.wait_for_attestation(0, |_| true).await.challenge;
+        let complaint = network.create_complaint(&heavier, &network.mock.key_pair, vec![challenge]);
+        network.send_request(&entry, Request::Complaint(complaint)).await;
+        (!fetch_text(monitor, "/metrics").await.1.contains("outcome=\"accepted\"} 0")).then_some(())
+    })
+    .await;
+    wait_for_status(monitor, &network.mock.address, ("down", &["unserved_claim"])).await;
+}
+
 /// The monitor's source address is of IPv4.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn address_that_the_monitor_cannot_send_to_marks_nobody() {

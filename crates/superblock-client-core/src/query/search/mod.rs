@@ -120,6 +120,8 @@ impl<'a> Search<'a> {
             self.batches.connects_at_once = self.scope != SearchScope::AllPeers;
         } else if self.scope == SearchScope::AllPeers {
             self.batches.add_peers(peers.listed_entry);
+            // The sync has reported an entry whose heavier tip it has verified.
+            selected.retain(|endpoint| !self.proofs.is_entry(endpoint.peer));
             (self.reserve, selected) = selected.into_iter().partition(is_unreliable);
             let missing_count = peers.options.get_query_quorum().saturating_sub(selected.len());
             let further = peers.list_undrawn_machines().filter(|endpoint| !is_unreliable(endpoint));
@@ -232,9 +234,10 @@ impl QueryHandler for Search<'_> {
                 true => exchanges.close_all(),
                 false => self.batches.advance(&self.proofs, exchanges),
             }
-            // The search needs no answer from the entry.
+            // The search needs no answer from the entry, unless the sync has verified its tip.
             if let Some(entry) = self.peers.listed_entry.filter(|entry| exchanges.is_late(entry.peer))
                 && exchanges.list_pending_peers().eq([entry.peer])
+                && self.peers.reports.iter().all(|report| report.peer != entry.peer)
             {
                 exchanges.close(entry.peer);
             } else if exchanges.has_pending_peer() {

@@ -46,12 +46,10 @@ pub(super) struct AdvisoryRequests {
 
 impl SyncState {
     /// Selects the machines that may be the other side of a partition: *down* peers in the random order of the draw, one *faulty*
-    /// peer, the monitors if no relay has reached most of them, and the listed entries that have missed their hellos.
+    /// peer, the monitors if no relay has reached most of them, and the listed entries that have missed their hellos. A sync
+    /// that cannot reach those asks further WebSocket entries in their place.
     pub(super) fn select_advisory_machines(&mut self) {
         let (evidence, is_loaded) = (self.evidence(), self.may_be_loaded());
-        if self.reaches_only_websockets() {
-            return;
-        }
         let (peer_count, other_count) =
             if is_loaded { (LOADED_DOWN_PEER_COUNT, 1) } else { (IDLE_DOWN_PEER_COUNT, usize::MAX) };
         let peers = evidence
@@ -65,7 +63,17 @@ impl SyncState {
             self.list_machines(PeerIndex(entry.peer))
                 .all(|own| self.table.get_machine(own).greeting.is_none())
         });
-        for endpoint in Vec::from_iter(machines.chain(entries.take(other_count))) {
+        let mut endpoints = Vec::from_iter(machines.chain(entries.take(other_count)));
+        if self.reaches_only_websockets() {
+            let is_partitioned =
+                endpoints.drain(..).any(|endpoint| !self.entries.order.is_listed_entry(endpoint));
+            endpoints.extend(
+                self.entries
+                    .list_unheard_websockets(&self.table)
+                    .take(other_count * usize::from(is_partitioned)),
+            );
+        }
+        for endpoint in endpoints {
             self.verifier.await_advisory_claim(endpoint, is_loaded);
             if self.table.get_machine(endpoint).greeting.is_none() {
                 self.down_machines.insert(endpoint);

@@ -145,13 +145,18 @@ impl Complaints {
 
     fn send_complaint(&self, state: &mut SyncState, scheduler: &mut Scheduler, subject: Subject) {
         let Some(complaint) = state.evidence().claims()[subject.index].complaint.clone() else { return };
-        for &monitor in &self.monitors {
+        // An entry forwards it.
+        let recipients = match state.reaches_only_websockets() {
+            true => Vec::from_iter(state.list_entries()),
+            false => self.monitors.clone(),
+        };
+        for recipient in recipients {
             let (message, part) =
                 (Some(Request::Complaint(complaint.clone())), Part::Complaint(complaint.clone()));
             let request = PlainRequest::Data { message, part: Some((Default::default(), part)) };
             let uses_datagrams = state.has_datagram_answer();
             let id =
-                state.table.insert_plain(state.verifier.timeouts_mut(), monitor, request, uses_datagrams);
+                state.table.insert_plain(state.verifier.timeouts_mut(), recipient, request, uses_datagrams);
             scheduler.serve_requests(state, Need::new(&[id], Priority::Once));
         }
     }

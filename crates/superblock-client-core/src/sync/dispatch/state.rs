@@ -16,7 +16,7 @@ use superblock_wire::{
 };
 
 use crate::{
-    entries::{Admission, EntrySearch, Fallback},
+    entries::{Admission, EntrySearch, Fallback, WebSocketUse},
     requests::{
         Action, Allowance, ConnectionId, DatagramForm, Entry, Input, Part, Protocol, RequestTable,
         TrafficBudget,
@@ -190,7 +190,9 @@ impl SyncState {
         let table = RequestTable::new(generator.random(), list.list_nodes(), budget, Allowance::Sync)
             .with_websocket_entries(list.get_websocket_indexes());
         let uses_datagrams = options.transport == Transport::Datagrams || options.defers_datagrams;
-        let fallback = Fallback::new(&table, options.websocket_use, 0, &mut generator);
+        // A sync that takes the WebSocket without having tried TCP would ask no peer that is marked as down.
+        let peer_hello_count = usize::from(options.websocket_use == WebSocketUse::Fallback);
+        let fallback = Fallback::new(&table, options.websocket_use, peer_hello_count, &mut generator);
         let entries = EntrySearch::new(list, uses_datagrams, Some(unix_time), &mut generator)
             .with_fallback(fallback, &mut generator);
         // Listed entries exist so that the peers' load does not grow with the phones.

@@ -219,6 +219,39 @@ fn a_websocket_entry_on_the_heavier_side_gives_no_lighter_tip() {
 }
 
 #[test]
+fn a_sync_that_starts_at_the_lighter_sides_websocket_asks_the_other_entry() {
+    for (load, heavier_peer_count) in [(Load::Idle, 2), (Load::Idle, 9), (Load::Busy, 9)] {
+        let partition = Partition {
+            heavier_peer_count,
+            heavier_monitor_count: Some(0),
+            entry: Some(Side::Lighter),
+            load,
+        };
+        for (firewall, mut setup) in FIREWALLS.into_iter().zip(partition.set_up_syncs(&HONEST, &LIGHTER)) {
+            setup.entries.push(build_node(&HONEST, Side::Heavier, load));
+            for _ in 0..2 {
+                setup.entries.reverse();
+                if let Ok(chain) = add_firewall(setup.clone(), firewall).run_sync().outcome.result {
+                    assert_eq!(chain.tip(), HONEST.tip(), "W101: {partition:?}, {firewall:?}");
+                }
+            }
+        }
+    }
+}
+
+/// TCP reaches every node.
+#[test]
+fn a_phone_that_has_lost_udp_asks_the_marked_peers_despite_a_websocket_entry() {
+    let (entry, load) = (Some(Side::Lighter), Load::Idle);
+    let partition = Partition { heavier_peer_count: 2, heavier_monitor_count: Some(0), entry, load };
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+        (setup.websocket_count, setup.blocks_udp, setup.options.has_used_datagrams) = (1, true, true);
+        setup.entries[0].connect_delay = setup.entries[0].round_trip;
+        assert_eq!(setup.run_sync().outcome.result.map(|chain| chain.tip()), Ok(HONEST.tip()), "W104");
+    }
+}
+
+#[test]
 fn a_client_with_the_lighter_sides_chain_follows_the_heavier_side() {
     let stored = build_stored_chain(&build_branch(&LIGHTER, LIGHTER.tip().height - 3, 0, 0));
     for entry in [Side::Heavier, Side::Lighter] {

@@ -4,6 +4,7 @@
 //! two turns of a worker, on sockets that no client's datagram reaches. See `journal/relay-carrier.md`.
 
 mod batch;
+mod complaints;
 mod directory;
 mod inbound;
 mod listed_machine;
@@ -78,6 +79,7 @@ pub(super) struct Relay {
     queue_changes: Notify,
     /// Limits the scans of [`InboundLinks::record_turn`].
     reopening_limit: Mutex<TokenBucket>,
+    complaint_limit: Mutex<TokenBucket>,
     /// The node's last one, with the time of its signature.
     load_report: Mutex<Option<(Instant, LoadReport)>>,
 }
@@ -90,6 +92,7 @@ impl Relay {
             queue: Mutex::default(),
             queue_changes: Notify::new(),
             reopening_limit: Mutex::new(TokenBucket::new(inbound::REOPENING_INTERVAL, 1)),
+            complaint_limit: Mutex::new(complaints::create_complaint_limit()),
             load_report: Mutex::default(),
         }
     }
