@@ -78,6 +78,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t86-down-peer-late-after-one-loss](t86-down-peer-late-after-one-loss.md) | T86: one lost datagram made a heavier *down* peer late, under load or after a restart |
 | [t87-late-pending-mark-caused-refusal](t87-late-pending-mark-caused-refusal.md) | T87: a late pending mark made a sync refuse for one paused peer |
 | [t100-heard-machines-are-forgotten](t100-heard-machines-are-forgotten.md) | T100, T101: a call forgot a heavier machine that it had heard |
+| [t102-entry-answers-for-earlier-tip](t102-entry-answers-for-earlier-tip.md) | T102: a confirmation ignored an entry machine that had left the verified tip |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |

@@ -709,6 +709,10 @@ impl Verifier {
     /// asked for their known tips.
     pub fn add_query_response(&mut self, endpoint: Endpoint, response: &Response) {
         if endpoint.peer >= self.evidence.peers().len() {
+            // A node serves its earlier tips as unready ones, and does not name its current tip then.
+            if matches!(response, Response::Claim(claim) if !claim.is_ready) {
+                return self.record_answering_machine(endpoint, None);
+            }
             self.add_advisory_claim(
                 endpoint,
                 RequestId::default(),

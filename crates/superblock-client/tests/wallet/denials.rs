@@ -148,3 +148,24 @@ async fn mined_payment_that_every_peer_denies_is_not_reported_as_not_found() {
     let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
     assert_ne!(report.get_status(), PaymentStatus::NotFound, "W68");
 }
+
+/// The entry's first machine has no TCP. The second has left the lighter side, whose tip it still serves.
+#[tokio::test(start_paused = true)]
+async fn entry_machine_that_answers_a_query_for_an_earlier_tip_is_asked_for_its_own() {
+    let fork = build_prover(build_branch("fork", TIP_HEIGHT - 120, TIP_HEIGHT - 70));
+    let id = build_transaction("fork", TIP_HEIGHT - 100).compute_id();
+    for monitor_count in [0, 3].repeat(12) {
+        let mut network = TestNetwork::new(9);
+        network.add_replica(8);
+        network.network_file.roles.entries = network.network_file.peers.drain(8..).map(Into::into).collect();
+        let network = network.with_monitors(monitor_count);
+        network.set_round_trip(Duration::from_millis(100));
+        network.set_prover(&fork);
+        set_inclusion_reaction(&network.peers[8], || Reaction::Disconnect);
+        let heavier = &network.peers[9];
+        heavier.set_prover(&build_main_prover(TIP_HEIGHT));
+        heavier.retained_provers.lock().unwrap().push(fork.clone());
+        let report = network.open_client().confirm(id, TIMEOUT).await.unwrap();
+        assert_eq!(report.sync.result.map(|verified| verified.tip.height), Ok(TIP_HEIGHT), "T102");
+    }
+}
