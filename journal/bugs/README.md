@@ -213,6 +213,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [n73-reserved-file-and-journal-lose-transactions](n73-reserved-file-and-journal-lose-transactions.md) | N73: five ways to lose the transactions of replaced blocks or of wallets |
 | [n74-forks-exceed-memory](n74-forks-exceed-memory.md) | N74: concurrent forks exceeded the stated memory |
 | [n75-posts-take-all-threads](n75-posts-take-all-threads.md) | N75: a backlog of POSTs stopped a node's blocks |
+| [n76-reorg-overtakes-repair](n76-reorg-overtakes-repair.md) | N76: a reorg dropped the transactions of an intact segment |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
 | [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |

@@ -4,7 +4,7 @@ The first was found by a model that read the code, and the next three by one tha
 
 | symptom | cause | fix | test |
 |---|---|---|---|
-| A torn second write of `pool.reserved` lost transactions that the first had saved. So could a torn stop. | Each write began at offset 0, so one mined transaction moved all later records. | A record keeps its offset, and new ones fill the gaps. A stop writes another file, or adds records. | `torn_write_of_the_reserved_file_loses_no_transaction_of_an_earlier_one` |
+| A torn second write of `pool.reserved` lost transactions that the first had saved. A kill during a stop lost 150 of 150. | Each write began at offset 0, so one mined transaction moved all later records. | A record keeps its offset, and new ones fill the gaps. A stop writes another file, or adds records. | `torn_write_of_the_reserved_file_loses_no_transaction_of_an_earlier_one` |
 | One `EIO`, or a flipped bit in the first 16 bytes, lost 150 of 150. | A file without a readable header counted as empty, and was replaced. | A read error fails the start, and any intact record counts. | `damaged_first_record_of_the_reserved_file_loses_no_other` |
 | Without a free inode, a reorg and a later crash lost 150 of 150. | The reserved space was used only if `statvfs` predicted the journal's failure. | It is used after any failure. | `replaced_transactions_survive_a_crash_after_a_failure_of_the_journal` |
 | SIGTERM on a stalled disk lost 5 of 5 sends if a POST awaited its flush. | The stop waited for the journal's lock before it wrote anything. | It first writes the reserved file. | `stop_saves_the_pool_before_it_waits_for_the_flush_of_a_local_transaction` |

@@ -10,6 +10,6 @@ Found by a model that tested the operator's tools and wrote none of the node.
 
 With 7 forks it now takes 138 MB, in one run.
 
-**Tests.** `concurrent_branches_share_the_memory_of_one_segment`. `repair_catch_up_and_deep_reorg_together_stay_within_the_stated_limits` checks memory, descriptors and peers of a process with one fork.
+**Tests.** `concurrent_branches_share_the_memory_of_one_segment`. `repair_catch_up_and_deep_reorg_together_stay_within_the_stated_limits` checks memory, descriptors and peers of a process with one fork. One run on one core peaked at 170 MB, 56 descriptors and 8 peers.
 
 **The descriptors.** The stated 17,408 omitted the relay's 2,048 sockets, and left 14,336 connections instead of 16,384. The figure is now 19,456: `stated_descriptors_suffice_for_all_connections`.

@@ -94,6 +94,7 @@ impl StagedBranch {
     /// means that more blocks follow, so the node does not vouch for the new tip.
     pub fn commit(self, is_partial: bool) -> Result<bool, StoreError> {
         let ChainService { store, handle, commit_lock, .. } = &*self.service;
+        self.service.rewrite_segments(self.branch.fork().header.height);
         let _operation = handle.progress().commit.begin_operation();
         let _guard = commit_lock.lock();
         let old_view = store.view();
@@ -239,6 +240,15 @@ impl ChainService {
     pub fn run_if_reached(&self, work: Work, job: impl FnOnce()) -> bool {
         let _guard = self.commit_lock.lock();
         (self.store.view().get_tip().work >= work).then(job).is_some()
+    }
+
+    /// Repairs the segments above `fork_height` that need no peer, before a reorg takes their unreadable blocks for empty ones.
+    fn rewrite_segments(&self, fork_height: u64) {
+        for Defect { first_height, last_height, .. } in self.store.view().list_damage() {
+            if last_height > fork_height && self.store.rewrite_segment(first_height).is_ok() {
+                self.republish_chain();
+            }
+        }
     }
 
     /// Commits `branch` once the pool has disk space for the transactions that it replaces. The caller holds
@@ -426,5 +436,41 @@ impl ChainService {
             }
             _ => tracing::debug!(%error, "the store refused a change"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use superblock_chain::{Consensus, MemoryChain, Parameters, Transaction};
+    use superblock_store::{DirectoryLock, Limits};
+    use superblock_testkit::branch::read_blocks;
+
+    use super::*;
+
+    /// A segment that the start cannot open or flush counts as lost, although its file may be intact.
+    #[tokio::test]
+    async fn reorg_queues_the_transactions_of_an_intact_segment_that_awaits_its_repair() {
+        let (directory, consensus) =
+            (tempfile::tempdir().unwrap(), Consensus::new(Parameters::default()).unwrap());
+        let (mut old_chain, transaction) = (MemoryChain::new(consensus.clone()), Transaction(vec![1]));
+        let mut chain = old_chain.clone();
+        old_chain.mine_block(0, vec![transaction.clone()]);
+        (0..3).for_each(|_| _ = chain.mine_block(0, Vec::new()));
+        let limits = Limits { tail_byte_count: 0, ..Limits::default() };
+        let store = Store::open_with_limits(&directory, &consensus, limits).unwrap();
+        let view = store.commit(0, read_blocks(&old_chain, 0).unwrap()).unwrap();
+        let name = view.create_segment_readers().pop().unwrap().format_file_name();
+        drop(store);
+        let [path, hidden_path] = [name.as_str(), "hidden"].map(|name| directory.path().join(name));
+        std::fs::rename(&path, &hidden_path).unwrap();
+        let lock = DirectoryLock::acquire(directory.path()).unwrap();
+        let store = Store::open_with_lock(lock.clone(), &consensus).unwrap();
+        std::fs::rename(&hidden_path, &path).unwrap();
+
+        let (service, _inbox) = ChainService::start(store, lock.to_directory(), mpsc::channel(1).0);
+        let mut branch = service.begin_branch(0, consensus.genesis().hash).unwrap();
+        read_blocks(&chain, 0).unwrap().into_iter().for_each(|block| branch.append_block(block).unwrap());
+        assert!(branch.commit(false).unwrap());
+        assert!(service.handle.pool().contains(&transaction.compute_id()));
     }
 }
