@@ -8,4 +8,5 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Fix.** A browser's clock accepts timers that are 1 s late. It can attempt no peer, so no peer's timeout is affected.
 
-**Test.** `a_hidden_tab_leaves_a_dead_or_hung_entry`.
+**Test.** `a_hidden_tab_leaves_a_dead_or_hung_entry`, and in Chromium `a tab with throttled timers repeats its hello with the usual backoff, and still verifies`.
+That test had asserted the fault: that such a tab sends no second hello.

@@ -321,7 +321,7 @@ test("a system sleep that stops performance.now starts the sync again", async (c
   assert.equal(await countStarts(page), 2);
 });
 
-test("a tab with throttled timers counts no silence against its entry, and still verifies", async (context) => {
+test("a tab with throttled timers repeats its hello with the usual backoff, and still verifies", async (context) => {
   const { state, networkText } = await startHoldingEntry(context);
   const page = await (await createProfile(context)).openBlankPage(networkText);
   await page.evaluate(() => {
@@ -332,7 +332,9 @@ test("a tab with throttled timers counts no silence against its entry, and still
   const result = page.evaluate(() => client.sync());
   await waitUntil("the entry replies", () => state.heldCount);
   await sleep(5000);
-  assert.equal(state.heldCount, 1, "a hello was repeated");
+  await waitUntil("the hello is repeated", () => state.heldCount > 1);
+  // The hellos are due after 0, 1, 3, 7 and 15 s.
+  assert.ok(state.heldCount <= 4, `${state.heldCount} hellos`);
   state.isHolding = false;
   await devnet.expectHonestTip(await result);
   assert.equal(await countStarts(page), 1);

@@ -315,3 +315,15 @@ fn an_honest_websocket_entry_replaces_a_hostile_one_in_either_order() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "W100")]
+fn an_honest_websocket_entry_replaces_a_staller_within_5_seconds() {
+    let staller = stop_after_claim(&build_false_claim(&HONEST, 1000, 2.0));
+    let mut entries = [staller, SimulatedPeer::from_prover(&HONEST)];
+    for _ in 0..2 {
+        entries.reverse();
+        let setup = set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &entries).remove(0);
+        assert_adopts_within(&add_firewall(setup, Firewall::Dropping), 5000, "W100");
+    }
+}

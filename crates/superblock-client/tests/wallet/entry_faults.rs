@@ -338,3 +338,15 @@ async fn slow_entry_that_leads_the_peers_confirms_a_payment() {
         assert!(report.confirmation.is_some(), "W102: {delay:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W100")]
+async fn follower_reports_entries_that_answer_only_hellos_within_10_s() {
+    let network = EntryNetwork::new(Layout { path: Path::Browser, monitor_count: 3, shares_key: false });
+    let mut follower = network.open_client().follow(INTERVAL, TIMEOUT);
+    follower.wait_for_update().await.unwrap().result.unwrap();
+    (0..2).for_each(|entry_index| network.set_fault(entry_index, Some(Fault::Stalling)));
+    let start = Instant::now();
+    follower.wait_for_update().await.unwrap().result.unwrap_err();
+    assert!(start.elapsed() <= Duration::from_secs(10), "W100: {:?}", start.elapsed());
+}
