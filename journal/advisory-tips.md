@@ -53,7 +53,7 @@ Lighter tips in 300 simulated syncs at 10% loss each way, counting those that ha
 The second row broke seven tests of the time that stallers may cost, for example 15.5 s through a proxy against 14 s. Three guesses about the last failures were wrong: the limit on flights, a slow repair, and too short a deadline.
 A trace showed the cause. The third flight added a connection, the next round took that connection, and one lost segment outlasted a deadline that was made for datagrams.
 
-A *down* peer that has not answered still gets two datagrams, [under load only behind a listed entry](bugs/t86-down-peer-late-after-one-loss.md), because all syncs ask it when it returns. So 3.6% miss its claim at that loss.
+A *down* peer that has not answered got two datagrams, because all syncs ask it when it returns, and 3.6% missed its claim at that loss. On an idle network it now [gets five](bugs/t88-starved-down-peer-was-late.md).
 
 ## A live *down* peer
 
@@ -96,7 +96,7 @@ A wait of 0.4 s after two lost hellos probably exceeds the 999 ms of the first t
 
 ## Known gaps
 
-- Under load no link check runs, and each *down* peer gets one datagram.
+- Under load no link check runs. A *down* peer's two datagrams can so be lost to the client's own link.
 - If a hostile drawn peer claims the same lighter tip as an honest undrawn machine, its false ancestors can move the start of the winner's audit. This is from reading, and was not reproduced.
 
 ## Cost on an idle machine

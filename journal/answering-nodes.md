@@ -61,6 +61,6 @@ the floor applies only to an attested sync or one with an unheard peer, so the r
 
 ## Open doubts
 
-- **The load's observer has three exemptions for joint replies,** found by reading. After a joint bundle, a repair and a second claimed tip, it does not record a body that ends in no claimed tip, which can hide one node's mixed proof.
-  A joint answer may end in any claimed tip. A tail is compared with nothing where other chunks cover it. None hides a wrong adopted tip.
-- **Two partition scenarios adopted lighter tips on starved cores,** in 2 and 11 of about 240 syncs of the burst, at b9f7a404. The generator lagged by 0.1 s, so the heavier peers probably missed their deadlines, as in T69. They pass on idle cores.
+- **The load's observer had three exemptions for joint replies,** found by reading. A joint answer may now end only in a tip of its own relayed claims, or in any claimed one if those were lost.
+  The answer, its repair and its tail are each recorded without the others. One case stays unrecorded: a body that needs both an answer and a repair, if the answer's claims have a second tip. An honest node's bytes can then be of two updates.
+- **Two partition scenarios adopted lighter tips on starved cores,** in 2 and 11 of about 240 syncs of the burst, at b9f7a404. That was a fault of the wallet: [T88](bugs/t88-starved-down-peer-was-late.md).

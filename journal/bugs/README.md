@@ -77,6 +77,8 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t85-relayed-claim-shortened-first-round](t85-relayed-claim-shortened-first-round.md) | T85: a relayed claim made a distant *down* peer late |
 | [t86-down-peer-late-after-one-loss](t86-down-peer-late-after-one-loss.md) | T86: one lost datagram made a heavier *down* peer late, under load or after a restart |
 | [t87-late-pending-mark-caused-refusal](t87-late-pending-mark-caused-refusal.md) | T87: a late pending mark made a sync refuse for one paused peer |
+| [t88-starved-down-peer-was-late](t88-starved-down-peer-was-late.md) | T88: under load, a heavier *down* peer without CPU time was late |
+| [t89-failed-udp-made-heavier-peer-late](t89-failed-udp-made-heavier-peer-late.md) | T89: a phone whose UDP failed took a heavier marked peer for late |
 | [t100-heard-machines-are-forgotten](t100-heard-machines-are-forgotten.md) | T100, T101: a call forgot a heavier machine that it had heard |
 | [t102-entry-answers-for-earlier-tip](t102-entry-answers-for-earlier-tip.md) | T102: a confirmation ignored an entry machine that had left the verified tip |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |

@@ -8,7 +8,7 @@ Found by a model that compared the journal with the known issues, and wrote neit
 | A staller drops a probe, so that its failed audit does not count, and gets a second turn | Fixed. Any unserved claim gives 10 minutes, which are taken back if the tip arrives. |
 | A staller drops TCP, and stays *down* instead of *faulty* | It now gets the same 10 minutes, which double. It cannot be *faulty*, because a starved honest miner behaves alike. |
 | A peer is unready only to wallets, and gets a second turn | No fix. Its first signed claim equals that of an honest restart, which any hostile peer can collect and forward. Its second turn costs 10 minutes. |
-| A peer's second machine ignores only wallets, and delays them by a window | No mark is possible. Silence leaves no signature, so anyone could forge the complaint. |
+| A peer's second machine ignores only wallets, and delays them by a window | No mark is possible. Silence leaves no signature, so anyone could forge the complaint. Letting one machine answer for its peer would weaken promise 1: a lagging replica would hide the current one. A relay cannot prove which machine it asked, because they share a key. |
 | Entries get no marks | A mark would not help: a wallet learns the marks only from an entry. |
 | Each key's first offence makes syncs refuse for about 4 s | No fix. Until an honest miner's tip has had time to arrive, the two look alike, and the wallet must not ignore a drawn claim. One sync now reports all its stallers ([T74](t74-harmless-claims-use-up-complaints.md)). |
 

@@ -25,4 +25,6 @@ Cases: `partition_hides_heavier_chain`, `monitors_exclude_peers_with_heaviest_ch
 
 On real processes, none of 240 syncs at 5% or 10% loss verified the lighter tip after an answer of the heavier entry. One did to which that entry never answered.
 
-**Open**, each with an expected failure there: a long queue at only the heavier side, and loss without UDP if only marked peers are on that side. See [what cannot be told apart](../advisory-tips.md#what-cannot-be-told-apart).
+[T88](t88-starved-down-peer-was-late.md) fixed heavier peers without CPU time under load, and [T89](t89-failed-udp-made-heavier-peer-late.md) a phone whose UDP fails.
+
+**Open**, each with an expected failure there: a pause or a long queue at only the heavier side, and loss without UDP if only marked peers are on that side. See [what cannot be told apart](../advisory-tips.md#what-cannot-be-told-apart).

@@ -13,7 +13,15 @@ Found by the simulator and by models that tested the fix of [T69](t69-partition-
 
 The busy network's test had listed its stallers as *down*. It now has the marks that monitors give them, and the earlier form remains as an expected failure.
 
-**Cost.** An honest peer that answers every probe, but for 8 s serves neither its blocks nor an audit to most monitors, is [not asked under load](t83-honest-peer-attested-faulty.md) until an audit passes, its tip arrives or it misses a probe. Before, that took 28 s.
+**Undone.** The first three fixes gave honest peers less time than before, so each weakened the rule. An honest peer and the staller send the same bytes until the deadline, and a wrong tip is worse than a delay.
+
+| fix | the honest peer that lost | now | cost |
+|---|---|---|---|
+| Faulty after one audit | one behind an MTU black hole ([T83](t83-honest-peer-attested-faulty.md)) | three audits | A staller delays a busy network for its first 28 s instead of 8 s. |
+| Samples count only over k blocks' work | the heavier side of a young partition, whose proof takes 3 s: `a_short_heavier_fork_gets_5_s_for_its_proof` | They count unless the tip is at most k blocks on top of the winner, which the promises allow anyway. | 6.1 s for a sewn fork of 16 mined blocks. One sewn block stays under 2 s. |
+| Shared rounds without attestations | a heavier entry that takes 2 s a round: `the_rounds_of_a_slow_heavier_entry_may_exceed_5_s_in_an_unattested_sync` | 5 s for each round | 25.6 s |
+
+The tests of the last two keep their limits, as expected failures.
 
 **Open.** A staller that drops the monitors' probes, or is a listed entry, [equals a swamped side of a partition](../advisory-tips.md#what-cannot-be-told-apart).
 Seven marked peers with random delays give a p99 of 2.6 to 2.8 s. In the three slowest syncs, a hostile entry answered only over TCP after 0.55 to 0.8 s, and the sync then took the link for one without UDP.

@@ -4,13 +4,19 @@ Found by a model that tested partitions on real processes and wrote none of the 
 
 **Symptom.** The link between two sides dropped packets over 1,400 bytes. From 16 s on, 35 of 35 syncs verified the lighter side, and `/v1/peers` still showed `down` until 34 s.
 
-**Cause.** Probes are small and pass, and an audit times out. To a monitor that is a staller, and no sync asked a faulty peer.
+**Causes.** Probes are small and pass. A monitor's audit used full segments, unlike a wallet's, and timed out. One failed audit sufficed for the attestation ([T75](t75-marked-stallers-delay-syncs.md)), and no sync asked a faulty peer.
 
-**Fix.** On an idle network with a listed entry, a sync asks one random faulty peer, with the shortest deadlines. `/v1/peers` has `attested_status`.
-Counting only refuted audits would make no staller faulty, and each would cost a loaded network 5 s a sync. Padded probes need a new message.
+**Fix.**
 
-**Tests.** `a_heavier_side_that_is_attested_faulty_gives_its_tip_on_an_idle_network`, `staller_stays_faulty_after_a_restart_…`.
+- A node's audits, probes and list requests ask for a wallet's segments of 1,220 bytes, so that path fails no audit.
+- A faulty mark needs three failed audits again.
+- A sync asks faulty peers like *down* ones, with a limit of their own. They get the same time for a claim, a ticket, their own load and passed samples.
 
-**Cost.** While any peer is faulty, an idle sync pays for it as for one *down* peer.
+A first fix asked one faulty peer, only on an idle network with a listed entry. Counting only refuted audits would make no staller faulty.
 
-**Open.** Without an entry none is asked: two dead faulty peers then took a sync to 928 ms, against a limit of 750 ms. Nor under load: `a_heavier_side_that_is_attested_faulty_gives_no_lighter_tip_under_load`. Hostile faulty peers can take the one request.
+**Tests.** `a_heavier_side_that_is_attested_faulty_gives_its_tip`, `audit_asks_for_segments_that_fit_packets_of_1280_bytes`, `attestation_names_a_staller_as_faulty_only_after_three_failed_audits`.
+
+**Cost.** Two dead faulty peers take a sync to 928 ms, against 750 ms in `dead_peers_and_a_dead_monitor_cost_at_most_two_hedges`, which is now an expected failure.
+A faulty peer can delay a sync like a *down* one, if it says that it is busy. That gives a staller nothing new: it could always stay *down* by dropping one probe.
+
+**Open.** A faulty peer gets no time for the load of other machines, until it has passed 12 samples. With that time, six plain stallers give a busy network a p99 of 6.1 s for as long as they are listed.

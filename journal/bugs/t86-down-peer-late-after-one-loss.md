@@ -14,4 +14,4 @@ With an inherited tip, its claim request is repeated like any other, and has a r
 
 **Cost.** A *down* peer that the relay omits gets twice the datagrams under load.
 
-**Open.** Two losses still hide it, or one under load without a listed entry: T69.
+**Later.** [T88](t88-starved-down-peer-was-late.md) gives it five datagrams on an idle network. Under load, two losses still hide it, or one without a listed entry: T69.

@@ -72,7 +72,7 @@ pub(crate) struct AdvisoryMachine {
     is_attestation: bool,
     request: Option<AdvisoryRequest>,
     /// The time that its ended requests have taken.
-    pub(crate) used_duration: Duration,
+    used_duration: Duration,
     /// The longest extension of any of its requests, which also applies to their total.
     extension: Duration,
     /// From the answer for its claim, or else its first direct answer. `None` while only relays have heard it.

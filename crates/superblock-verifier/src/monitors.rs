@@ -153,23 +153,18 @@ impl Evidence {
         self.peers().get(node.0).is_some_and(|peer| self.count_marks(peer).0 >= self.count_majority())
     }
 
-    /// Returns the undrawn peers that most of the attestations so far mark, unless a majority of the monitors calls them faulty.
-    pub fn list_down_peers(&self) -> impl Iterator<Item = PeerIndex> {
-        let has_marks = self.list_attestations().any(|attestation| !attestation.marks.down.is_empty());
+    /// Returns the undrawn peers that most of the attestations so far mark, and for which [`Self::is_faulty`] returns `is_faulty`.
+    pub fn list_marked_peers(&self, is_faulty: bool) -> impl Iterator<Item = PeerIndex> {
+        let has_marks = self.list_attestations().any(|attestation| attestation.marks != Marks::default());
         let (peers, attestation_count) =
             (if has_marks { self.peers() } else { &[] }, self.list_attestations().count());
-        let down_peers = peers.iter().enumerate().filter(move |(_, peer)| {
+        let marked_peers = peers.iter().enumerate().filter(move |(_, peer)| {
             let (faulty_count, mark_count) = self.count_marks(peer);
-            !peer.is_drawn && 2 * mark_count > attestation_count && faulty_count < self.count_majority()
+            !peer.is_drawn
+                && 2 * mark_count > attestation_count
+                && (faulty_count >= self.count_majority()) == is_faulty
         });
-        down_peers.map(|(index, _)| PeerIndex(index))
-    }
-
-    /// Returns the first undrawn peer that a majority of the monitors calls faulty.
-    pub fn find_faulty_peer(&self) -> Option<PeerIndex> {
-        let has_marks = self.list_attestations().any(|attestation| !attestation.marks.faulty.is_empty());
-        let mut peers = (0..if has_marks { self.peers().len() } else { 0 }).map(PeerIndex);
-        peers.find(|peer| !self.peers[peer.0].is_drawn && self.is_faulty(*peer))
+        marked_peers.map(|(index, _)| PeerIndex(index))
     }
 
     /// Returns the monitors that have not answered an unattested sync. Their nodes follow the peers.

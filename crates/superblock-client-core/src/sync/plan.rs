@@ -40,7 +40,7 @@ pub(super) struct Query {
 pub(super) struct AdvisoryPlan {
     pub(super) gaps: Vec<(Endpoint, AdvisoryGap)>,
     pub(super) queries: LiteMap<TipIndex, Query>,
-    /// The heavier tips that have passed a screen of over k blocks' work after their fork points.
+    /// The heavier tips that have passed their screens, unless they are at most k blocks on top of the winner.
     pub(super) costly_tips: Vec<TipIndex>,
     /// A heavier tip that has shown its real work.
     pub(super) promoted_tip: Option<TipIndex>,

@@ -17,10 +17,6 @@ use crate::{Environment, Stream};
 
 /// Bounds the bytes that a peer can put on the link before the client reads them. A whole proof fits.
 const RECEIVE_BUFFER_BYTES: u32 = 24 * 1024;
-/// With TCP and IPv6 headers this gives 1,280 bytes, which every path carries. Some mobile networks
-/// and tunnels drop larger packets without an ICMP message.
-#[cfg(unix)]
-const MAXIMUM_SEGMENT_BYTES: u32 = 1220;
 
 /// Returns the SOCKS5 password of one call. Tor then shares no circuit, and so no exit, with another call.
 pub(super) fn draw_proxy_password() -> u128 {
@@ -84,7 +80,7 @@ pub fn configure_socket(socket: &TcpSocket) -> io::Result<()> {
     socket.set_zero_linger()?;
     // Apple's systems refuse this option before the connect, and then work as they do without it.
     #[cfg(unix)]
-    let _ = socket2::SockRef::from(socket).set_tcp_mss(MAXIMUM_SEGMENT_BYTES);
+    let _ = socket2::SockRef::from(socket).set_tcp_mss(superblock_net::dial::MAXIMUM_SEGMENT_BYTES);
     // The first request carries the last acknowledgement of the TCP handshake.
     #[cfg(any(target_os = "android", target_os = "linux"))]
     socket2::SockRef::from(socket).set_tcp_quickack(false)?;

@@ -39,7 +39,8 @@ fn an_honest_majority_that_changes_its_tip_in_an_old_sync_wins() {
     for new in [build_branch(&HONEST, HONEST_HEIGHT, 5, 1), build_fork(3, 6)] {
         let honest = SimulatedPeer::from_tip_change(&HONEST, to_duration(14_000), &new);
         let peers = [list_consecutive_stallers(), vec![honest; 13]].concat();
-        assert_adopts(&create_setup(&HONEST, peers).run_with_quorum(&new), &new);
+        // With monitors, the sync ends before the change.
+        assert_adopts(&create_setup(&HONEST, peers).run_with_monitored_tip(&new, &HONEST, &HONEST), &new);
     }
 }
 

@@ -122,15 +122,19 @@ fn a_private_lead_blocks_adoption_only_with_more_than_half_of_k_blocks() {
     let run_sync = |lead: u64| {
         // The proof arrives, and what would relate it to the stored chain does not.
         let private = build_fork(2, 2 + lead);
-let miner = SimulatedPeer::from_prover(&private).withhold_datagram_data();
+        let miner = SimulatedPeer::from_prover(&private).withhold_datagram_data();
         let miner = miner.alter_responses(|_, request, mut actions| {
             if matches!(request, Request::Update { .. } | Request::Ancestry { .. }) {
                 *actions.last_mut().unwrap() = Action::StaySilent;
             }
             actions
         });
-        set_up_returning_client(&build_fork(1000, 0), [vec![miner], list_peers(&HONEST, 19)].concat())
-            .run_with_private_chain(&HONEST, &private) }; assert_adopts_honest_tip(&run_sync(2));
+        let setup = set_up_returning_client(&build_fork(1000, 0), [vec![miner], list_peers(&HONEST, 19)].concat());
+        // The miner is marked, and only by datagram does it serve all that proves its valid chain heavier.
+        let is_served = setup.options.transport == superblock_client_core::sync::Transport::Datagrams;
+        setup.run_with_monitored_tip(&HONEST, &HONEST, if is_served { &private } else { &HONEST })
+    };
+    assert_adopts_honest_tip(&run_sync(2));
     assert_adopts_honest_tip(&run_sync(8));
     assert_blocked_by(&run_sync(30), [0]);
 }

@@ -11,16 +11,26 @@ pub trait RunWithQuorum: Sized {
     /// `honest`, or refuse with `silent_higher_claim`. If the quorum adopts that tip, so must the default with monitors.
     #[track_caller]
     fn run_with_quorum(self, honest: &Arc<Prover>) -> SyncRecord {
-        self.run_with_private_chain(honest, honest)
+        self.run_with_monitored_tip(honest, honest, honest)
     }
 
-    /// The same if a peer has the valid and heavier chain of `private`. With monitors, that may win although its peer is marked.
-    fn run_with_private_chain(self, honest: &Arc<Prover>, private: &Prover) -> SyncRecord;
+    /// The same, but the monitors have the chain of `attested`, and with them the tip of `expected` must win.
+    fn run_with_monitored_tip(
+        self,
+        honest: &Arc<Prover>,
+        attested: &Arc<Prover>,
+        expected: &Prover,
+    ) -> SyncRecord;
 }
 
 impl RunWithQuorum for SyncSetup {
     #[track_caller]
-    fn run_with_private_chain(self, honest: &Arc<Prover>, private: &Prover) -> SyncRecord {
+    fn run_with_monitored_tip(
+        self,
+        honest: &Arc<Prover>,
+        attested: &Arc<Prover>,
+        expected: &Prover,
+    ) -> SyncRecord {
         match self.clone().with_supporter_count(None).run_sync().outcome.result {
             Ok(adopted) => assert_eq!(adopted.tip(), honest.tip(), "with default settings"),
             Err(UndecidedReason::SilentHigherClaim { .. }) => {}
@@ -28,7 +38,7 @@ impl RunWithQuorum for SyncSetup {
         }
         let record = self.clone().with_quorum().run_sync();
         if record.outcome.result.as_ref().is_ok_and(|adopted| adopted.tip() == honest.tip()) {
-            assert_monitors_replace_quorum(self, honest, private);
+            assert_monitors_replace_quorum(self, attested, expected);
         }
         record
     }
@@ -36,23 +46,29 @@ impl RunWithQuorum for SyncSetup {
 
 /// The monitors have the chain of `honest`. They have probed the peers, and have read the complaints of earlier syncs.
 #[track_caller]
-fn assert_monitors_replace_quorum(setup: SyncSetup, honest: &Arc<Prover>, private: &Prover) {
+fn assert_monitors_replace_quorum(setup: SyncSetup, honest: &Arc<Prover>, expected: &Prover) {
     let mut setup = setup.with_supporter_count(None).with_probing_monitors(honest);
     if setup.monitors[0].down_keys.len() == setup.peers.len() {
-        // No node has that chain at the start, so neither would a monitor.
-        return;
+        // No node has that chain at the start. Monitors that hear no correct peer mark none.
+        setup = setup.with_monitors(honest);
     }
     let mut record = setup.run_sync();
     while setup.apply_complaints(&record, honest) {
         record = setup.run_sync();
     }
     let (marked_keys, excluded_peers) = (&setup.monitors[0].down_keys, &record.outcome.excluded_peers);
+    let exclusion_limit = (2 * setup.peers.len() / 5).min(setup.peers.len().saturating_sub(8));
+    let is_unexcluded_staller = |peer: &usize| {
+        marked_keys.contains(&setup.peers[*peer].key_index.unwrap_or(*peer)) && !excluded_peers.contains(peer)
+    };
     match record.outcome.result {
-        Ok(adopted) if adopted.tip() == private.tip() => {}
-        Ok(adopted) => assert_eq!(adopted.tip(), honest.tip(), "with monitors"),
-        // Marks exclude at most two fifths of the list.
-        Err(UndecidedReason::SilentHigherClaim { .. })
-            if marked_keys.len() > excluded_peers.len() && !excluded_peers.is_empty() => {}
+        Ok(adopted) => assert_eq!(adopted.tip(), expected.tip(), "with monitors"),
+        // Only a marked peer beyond the limit on exclusions may block the sync.
+        Err(UndecidedReason::SilentHigherClaim { peers, .. })
+            if excluded_peers.len() == exclusion_limit
+                && exclusion_limit > 0
+                && !peers.is_empty()
+                && peers.iter().all(is_unexcluded_staller) => {}
         Err(reason) => panic!("with monitors that mark {marked_keys:?}: {reason:?}"),
     }
 }

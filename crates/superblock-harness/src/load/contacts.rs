@@ -126,6 +126,7 @@ impl SyncTraffic {
     ) {
         let Some(root) = relayed.compute_root(&request.nonce) else { return };
         for (position, signed) in relayed.list_claims() {
+            self.replies.lock().add_relayed_tip(request.nonce, &signed.get_unverified_claim().0);
             let Some(prefix) = request.peers.get(position) else { continue };
             if let Some(peer) = self.address_book.find_index(prefix) {
                 if let Some(claim) = self.authenticate_claim(peer, &root, &signed) {
@@ -166,7 +167,7 @@ struct SentRequest {
     time_us: u64,
     peer: PeerAddress,
     request: DatagramRequest,
-    is_joint: bool,
+    origin: Origin,
 }
 
 struct ObservedSocket {
@@ -230,7 +231,7 @@ impl ObservedSocket {
 
     /// Records the claims, attestations and proof data in the `reply` to the request at `request_index`.
     fn observe_content(&mut self, request_index: usize, reply: DatagramReply) -> Option<()> {
-        let SentRequest { peer, request, is_joint, .. } = &self.requests[request_index];
+        let SentRequest { peer, request, origin, .. } = &self.requests[request_index];
         if let (
             DatagramRequest::Attest { request: relay_request, .. }
             | DatagramRequest::Hello { attest: Some(relay_request), .. }
@@ -284,16 +285,20 @@ impl ObservedSocket {
             ) => (tip, Body::Proof { after_height, before_height }, chunk),
             _ => return None,
         };
-        let origin = if *is_joint { Origin::JointBundle } else { Origin::Request };
-        self.traffic.replies.lock().add_chunk(index, tip, body, chunk, origin);
+        self.traffic.replies.lock().add_chunk(index, tip, body, chunk, *origin);
         Some(())
     }
 }
 
 impl DatagramSocket for ObservedSocket {
     fn send_datagram(&mut self, peer: &PeerAddress, datagram: &[u8]) -> io::Result<()> {
-        let (time_us, is_joint) = (get_unix_micros(), find_joint_tail_length(datagram).is_some());
-        for request in split_bundle(datagram).filter_map(DatagramRequest::decode) {
+        let requests = Vec::from_iter(split_bundle(datagram).filter_map(DatagramRequest::decode));
+        let origin = match (find_joint_tail_length(datagram), requests.last()) {
+            (Some(_), Some(DatagramRequest::Relay { request, .. })) => Origin::JointBundle(request.nonce),
+            _ => Origin::Request,
+        };
+        let time_us = get_unix_micros();
+        for request in requests {
             // Any other request can go to an entry, which need not be drawn.
             match &request {
                 DatagramRequest::Claim { .. } => {
@@ -304,7 +309,7 @@ impl DatagramSocket for ObservedSocket {
                 DatagramRequest::Relay { request, .. } => self.traffic.add_relay_request(request, time_us),
                 _ => {}
             }
-            self.requests.push(SentRequest { time_us, peer: peer.clone(), request, is_joint });
+            self.requests.push(SentRequest { time_us, peer: peer.clone(), request, origin });
         }
         self.inner.send_datagram(peer, datagram)
     }
@@ -344,7 +349,7 @@ mod tests {
         let mut socket = ObservedSocket {
             inner: Box::<UdpSockets>::default(),
             traffic: traffic.clone(),
-            requests: vec![SentRequest { time_us: 5, peer, request, is_joint: false }],
+            requests: vec![SentRequest { time_us: 5, peer, request, origin: Origin::Request }],
             relay_chunks: Vec::new(),
         };
         let status = EntryStatus { tip: [7; 20], is_ready: true, ..EntryStatus::default() };
@@ -382,7 +387,7 @@ mod tests {
         traffic.add_relay_request(&request, 5);
         let request = DatagramRequest::Relay { tag: Tag::default(), cookie: Cookie::default(), request };
         let entry = PeerAddress::from_key_pair(&KeyPair::generate(), source);
-        let requests = vec![SentRequest { time_us: 5, peer: entry, request, is_joint: false }];
+        let requests = vec![SentRequest { time_us: 5, peer: entry, request, origin: Origin::Request }];
         let mut socket = ObservedSocket {
             inner: Box::<UdpSockets>::default(),
             traffic: traffic.clone(),

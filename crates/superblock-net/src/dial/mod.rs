@@ -24,6 +24,9 @@ use tokio::{
 
 /// Further addresses of one name are ignored.
 pub const MAXIMUM_ADDRESSES_PER_NAME: usize = 8;
+/// With TCP and IPv6 headers this gives 1,280 bytes, which every path carries. Some mobile networks
+/// and tunnels drop larger packets without an ICMP message.
+pub const MAXIMUM_SEGMENT_BYTES: u32 = 1220;
 /// The delay between connection attempts. The kernel repeats a lost SYN only after a second.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(300);
 /// A single address is tried twice. More would congest a slow link, because the kernels at both ends

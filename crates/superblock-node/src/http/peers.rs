@@ -13,7 +13,7 @@ use crate::monitor::{PeerReport, Status};
 struct Peer {
     peer: PeerAddress,
     status: &'static str,
-    /// What wallets are told, which one failed audit or a long list of marks can make differ from `status`.
+    /// What wallets are told, which a long list of marks can make differ from `status`.
     attested_status: &'static str,
     cause: Option<&'static str>,
     since: u64,

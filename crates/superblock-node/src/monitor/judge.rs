@@ -163,8 +163,6 @@ struct PeerState {
     audited_claim: Option<HeavierClaim>,
     /// The claims that have failed an audit too, with the times of those results.
     unserved_tips: Vec<(HeavierClaim, Duration)>,
-    /// Whether an audit has passed since the last of those.
-    has_passed_audit: bool,
 }
 
 impl PeerState {
@@ -223,14 +221,6 @@ impl PeerState {
 
     fn is_heard(&self, now: Duration) -> bool {
         self.answer_times.iter().any(|time| now < *time + HEARING_DURATION)
-    }
-
-    /// Returns whether an attestation names the key as faulty, so that no wallet waits for it. One failed audit suffices while the peer
-    /// answers every probe: it is then no other side of a partition, and each wallet's audit would fail too.
-    fn is_attested_faulty(&self, now: Duration) -> bool {
-        let is_reached = self.is_heard(now) && now >= self.silence_time + CAUSE_DURATION;
-        self.history.get_status() == Status::Faulty
-            || (is_reached && !self.unserved_tips.is_empty() && !self.has_passed_audit)
     }
 
     /// Marks the key for `claim`, which is not served in time. With a first mark of 10 s, stallers that take turns would each get
@@ -664,9 +654,7 @@ impl Judge {
             && self.severity != Severity::Widespread
             && claim.work > self.chain.get_work();
         let peer = self.peers.get_mut(key).expect("the peer had the audited claim");
-        peer.has_passed_audit |= has_passed;
         if !has_passed && is_counted && peer.silence_time < claim.earliest_time {
-            peer.has_passed_audit = false;
             peer.unserved_tips.retain(|(_, time)| now < *time + FAULTY_PERIOD);
             peer.unserved_tips.push((claim, now));
             if peer.unserved_tips.len() >= FAULTY_CLAIM_COUNT {
@@ -782,7 +770,8 @@ impl Judge {
             .into_iter()
             .take(urgent_count.max((2 * self.listed_count).div_ceil(5)).min(MAXIMUM_MARK_COUNT))
         {
-            let keys = if peer.is_attested_faulty(now) { &mut marks.faulty } else { &mut marks.down };
+            let keys =
+                if peer.history.get_status() == Status::Faulty { &mut marks.faulty } else { &mut marks.down };
             keys.push(shorten_key(key));
         }
         marks

@@ -19,9 +19,6 @@
 //! | *down* | 3 s of failed probes within 10 minutes, an unserved claim, or a complaint | 10 s, then 10 minutes, then doubling to 6 hours |
 //! | *faulty* | three unserved claims that each fail an audit, while the peer answers every probe | 1 hour, then doubling to 7 days |
 //!
-//! An attestation names a *down* key as faulty too, so that wallets do not wait for it, if its last audit has failed in that way and
-//! it has answered every probe for 8 s.
-//!
 //! A complaint about a ready claim that no probe confirms starts at 10 minutes. So does an unserved claim, which is taken back if
 //! its tip arrives. Three marks that begin with a drain count as no repeat. A mark counts
 //! as no repeat, and no audit counts, while most peers fail or have missed a probe in the last minute. A *faulty* mark is revoked if

@@ -14,7 +14,7 @@ use superblock_net::{
 use superblock_wire::{PeerAddress, PublicKey, Request, decode, encode};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
 };
 
 use super::{
@@ -122,13 +122,23 @@ impl Link {
     }
 }
 
-/// Connects to an IP address of `address` that is in the family of `source_ip`.
+/// Connects to an IP address of `address` that is in the family of `source_ip`. Its segments are as small as a wallet's, so a path
+/// that drops larger packets fails no audit that a wallet's would pass.
 pub(crate) async fn connect_from(source_ip: Option<IpAddr>, address: &PeerAddress) -> io::Result<TcpStream> {
-    connect_tcp(source_ip, &resolve_targets(source_ip, address).await?).await
+    let configure_socket = |socket: &TcpSocket| {
+        // Apple's systems refuse this option before the connect.
+        let _ = socket2::SockRef::from(socket).set_tcp_mss(dial::MAXIMUM_SEGMENT_BYTES);
+        bind_source(socket, source_ip)
+    };
+    dial::connect_first(&resolve_targets(source_ip, address).await?, configure_socket).await
 }
 
 async fn connect_tcp(source_ip: Option<IpAddr>, targets: &[SocketAddr]) -> io::Result<TcpStream> {
-    dial::connect_first(targets, |socket| source_ip.map_or(Ok(()), |ip| socket.bind((ip, 0).into()))).await
+    dial::connect_first(targets, |socket| bind_source(socket, source_ip)).await
+}
+
+fn bind_source(socket: &TcpSocket, source_ip: Option<IpAddr>) -> io::Result<()> {
+    source_ip.map_or(Ok(()), |ip| socket.bind((ip, 0).into()))
 }
 
 /// Returns the sockets of `address` that are in the family of `source_ip`.

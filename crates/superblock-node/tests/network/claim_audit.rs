@@ -8,6 +8,7 @@ use superblock_testkit::{
     chains::{build_false_claim, build_prover},
     hostile_peer::{PeerScript, ScriptPlayer},
 };
+use superblock_wire::{KeyPair, PeerAddress};
 
 use crate::{fixture::*, known_tips::wait_for_known_work, scripted_peer::ScriptedPeer};
 
@@ -32,6 +33,20 @@ async fn unmined_work_is_refuted_and_a_closed_connection_is_unanswered() {
     assert!(matches!(result, Err(AuditError::Refuted(_))), "{result:?}");
     let result = audit_claim(&peer.start_listener().await, 0, &local_chain, None, drop).await;
     assert!(matches!(result, Err(AuditError::Unanswered(_))), "{result:?}");
+}
+
+/// A path that drops larger packets would otherwise pass a monitor's probes and fail its audits.
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn audit_asks_for_segments_that_fit_packets_of_1280_bytes() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = PeerAddress::from_key_pair(&KeyPair::generate(), listener.local_addr().unwrap());
+    let read_segment_size = async { socket2::SockRef::from(&listener.accept().await.unwrap().0).tcp_mss() };
+    let local_chain = build_prover(create_chain(10, 0));
+    tokio::select! {
+        segment_size = read_segment_size => assert!(segment_size.as_ref().is_ok_and(|size| *size <= 1220), "{segment_size:?}"),
+        result = audit_claim(&address, 0, &local_chain, None, drop) => panic!("the audit has ended with {result:?}"),
+    }
 }
 
 #[tokio::test]

@@ -199,11 +199,11 @@ async fn stopped_peer_is_down_until_it_has_restarted() {
 async fn staller_stays_faulty_after_a_restart_of_the_monitor_and_a_change_of_its_role() {
     let mut network = Network::start(2).await;
     network.mock.behavior.lock().prover = build_prover(&extend_chain(&network.chain, 5));
-    wait_for("a down key is attested as faulty", async || {
+    wait_for("a down key is attested as down", async || {
         let report: Value =
             serde_json::from_str(&fetch_text(&network.monitors[0], "/v1/peers").await.1).ok()?;
         let mut rows = report["peers"].as_array()?.iter();
-        rows.any(|row| row["status"] == "down" && row["attested_status"] == "faulty").then_some(())
+        rows.any(|row| row["status"] == "down" && row["attested_status"] == "down").then_some(())
     })
     .await;
     let expected = ("faulty", &["unserved_claim"][..]);

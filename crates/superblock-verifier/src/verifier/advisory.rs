@@ -125,11 +125,6 @@ impl Verifier {
         }
     }
 
-    /// Returns the time that the ended requests to the undrawn `endpoint` have taken.
-    pub fn get_advisory_duration(&self, endpoint: Endpoint) -> Duration {
-        self.evidence.advisory_machines.get(&endpoint).map_or(Duration::ZERO, |machine| machine.used_duration)
-    }
-
     /// While `is_paused`, no undrawn machine is late.
     pub fn pause_advisory_deadlines(&mut self, is_paused: bool) {
         self.are_advisory_deadlines_paused = is_paused;

@@ -18,7 +18,7 @@ use crate::{
     sync::plan::Plan,
 };
 
-/// The most *down* peers that a sync asks, on an idle and on a loaded network. Dead ones must not hide those behind a partition.
+/// The most *down* peers that a sync asks, and the most *faulty* ones, on an idle and on a loaded network. Dead ones must not hide those behind a partition.
 const IDLE_DOWN_PEER_COUNT: usize = 8;
 const LOADED_DOWN_PEER_COUNT: usize = 3;
 
@@ -29,8 +29,11 @@ const REPEAT_DELAY: Duration = Duration::from_millis(150);
 /// The interval and the limit of its further flights. The marked machines share that limit, because each flight can cause a flood.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(40);
 const FLIGHT_LIMIT: u32 = 16;
-/// Their least share, and the limit for a *down* peer that has not answered, which is probably dead.
-const SILENT_FLIGHT_LIMIT: u32 = 2;
+/// Their least share.
+const MARKED_FLIGHT_LIMIT: u32 = 2;
+/// The limits for a *down* peer that has not answered. Every sync asks it, so under load a third flight would take all its time when it returns.
+const SILENT_FLIGHT_LIMIT: u32 = 5;
+const LOADED_FLIGHT_LIMIT: u32 = 2;
 /// The time for TCP's retransmissions of one segment: two or three for a marked machine, and three for any other.
 const MARKED_RETRANSMISSION_DURATION: Duration = Duration::from_millis(1500);
 const RETRANSMISSION_DURATION: Duration = Duration::from_millis(2100);
@@ -45,18 +48,17 @@ pub(super) struct AdvisoryRequests {
 }
 
 impl SyncState {
-    /// Selects the machines that may be the other side of a partition: *down* peers in the random order of the draw, one *faulty*
-    /// peer, the monitors if no relay has reached most of them, and the listed entries that have missed their hellos. A sync
+    /// Selects the machines that may be the other side of a partition: *down* and *faulty* peers in the random order of the draw, the
+    /// monitors if no relay has reached most of them, and the listed entries that have missed their hellos. A sync
     /// that cannot reach those asks further WebSocket entries in their place.
     pub(super) fn select_advisory_machines(&mut self) {
         let (evidence, is_loaded) = (self.evidence(), self.may_be_loaded());
         let (peer_count, other_count) =
             if is_loaded { (LOADED_DOWN_PEER_COUNT, 1) } else { (IDLE_DOWN_PEER_COUNT, usize::MAX) };
-        let peers = evidence
-            .list_down_peers()
-            .take(peer_count)
-            // Its audits may have failed on its link to the monitors. It gets no time for a load, and only an entry spares it every sync's request.
-            .chain(evidence.find_faulty_peer().filter(|_| !is_loaded && self.has_current_listed_entry()))
+        // A faulty peer's audits may have failed on its link to the monitors. Each kind has its own limit, so stallers hide no *down* peer.
+        let peers = [false, true]
+            .into_iter()
+            .flat_map(|is_faulty| evidence.list_marked_peers(is_faulty).take(peer_count))
             .chain(evidence.list_unheard_monitors().take(other_count));
         let machines = peers.flat_map(|peer| self.list_machines(peer).take(ADVISORY_MACHINE_LIMIT));
         let entries = self.entries.order.list_chosen_entries().filter(|entry| {
@@ -152,21 +154,19 @@ impl SyncState {
     }
 
     /// Returns whether an overload could explain that `endpoint` is slow. The few nodes on the heavier side of a partition get the
-    /// audits of all clients, so they can be the slowest before they say that they are busy.
+    /// audits of all clients, so they can be the slowest before they say that they are busy. Without attestations, no mark speaks against it.
     fn may_be_swamped(&self, endpoint: Endpoint) -> bool {
-        let mut machines = self
-            .table
-            .machines()
-            .iter()
-            .filter(|(other, _)| other.peer == endpoint.peer || !self.is_marked(**other));
+        // Most monitors have found a faulty peer stalling while no other was overloaded, so only its own report counts.
+        let is_faulty = self.evidence().is_faulty(PeerIndex(endpoint.peer));
+        let mut machines = (self.table.machines().iter())
+            .filter(|(other, _)| other.peer == endpoint.peer || !(is_faulty || self.is_marked(**other)));
         machines.any(|(_, machine)| machine.is_busy || machine.wait_count > 0)
+            || (self.evidence().has_monitors() && !self.evidence().is_attested())
     }
 
     /// Returns the driver's time until which the sync waits for the ticket of an undrawn machine with a heavier tip.
     pub(super) fn find_advisory_ticket(&self, plan: &Plan) -> Option<Duration> {
-        let gaps = plan.advisory.gaps.iter().filter(|(endpoint, gap)| {
-            matches!(gap, AdvisoryGap::Heavier(_)) && !self.evidence().is_faulty(PeerIndex(endpoint.peer))
-        });
+        let gaps = plan.advisory.gaps.iter().filter(|(_, gap)| matches!(gap, AdvisoryGap::Heavier(_)));
         let due_times =
             gaps.map(|(endpoint, _)| self.table.get_machine(*endpoint).get_due_time(self.clock().elapsed()));
         due_times.min()?.filter(|_| self.has_load_witness(plan))
@@ -232,9 +232,11 @@ impl AdvisoryRequests {
                 false => Priority::Timed,
             };
             scheduler.serve_requests(state, Need::new(&[id], priority));
+            add_connection(state, scheduler, id, tip.is_some());
             let flight_limit = match state.is_marked(endpoint) {
+                _ if is_down && state.may_be_loaded() => LOADED_FLIGHT_LIMIT,
                 _ if is_down => SILENT_FLIGHT_LIMIT,
-                true => (FLIGHT_LIMIT / marked_count.max(1)).max(SILENT_FLIGHT_LIMIT),
+                true => (FLIGHT_LIMIT / marked_count.max(1)).max(MARKED_FLIGHT_LIMIT),
                 false => FLIGHT_LIMIT,
             };
             // A marked machine gets no time for losses. Unless others can stand in, its round is repeated before an answer can arrive.
@@ -294,19 +296,34 @@ impl AdvisoryRequests {
     }
 }
 
+/// Sends `id` over Noise too, if the client's link may drop its datagrams: another request has needed a connection, or `id` `is_round`
+/// and has made no progress. An answer to the link check's small hello does not show that large ones pass.
+fn add_connection(state: &mut SyncState, scheduler: &mut Scheduler, id: RequestId, is_round: bool) {
+    let (entry, timeouts) = (&state.table.entries()[&id], state.verifier.timeouts());
+    let Some(time) = entry.progress_at.max(entry.resent_at).filter(|_| entry.is_sent()) else { return };
+    let delay = if state.may_be_loaded() { BUSY_DELAY } else { REPEAT_DELAY };
+    if entry.first_attempt_at.is_none()
+        && state.table.get_due_time(timeouts, id).is_none()
+        && (state.table.has_fallback_answer() || (is_round && scheduler.is_due(timeouts, time + delay)))
+    {
+        state.table.send(&mut state.verifier, id, Carrier::Stream);
+    }
+}
+
 /// Returns the time that the machine of the request `id` gets beyond the verifier's deadline.
 fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration {
     let (entry, policy) = (&state.table.entries()[&id], state.evidence().policy());
     let (endpoint, machine) = (entry.endpoint, state.table.get_machine(entry.endpoint));
     // The rest of a partial answer takes another round trip, and so does the first answer after a connect.
-    let has_connected = machine.answered_at.is_none()
-        && entry.get_stream_activity().is_some_and(|(_, is_connected)| is_connected);
-    let timeout_count = u32::from(entry.progress_at.is_some() || has_connected)
-        .max(2 * u32::from(state.get_machine(endpoint).has_local_delay && machine.answered_at.is_none()));
-    // Most monitors have reached a faulty peer and found it stalling, so neither a partition nor a load explains its delay.
-    let gaps = plan.advisory.gaps.iter().filter(|_| !state.evidence().is_faulty(PeerIndex(endpoint.peer)));
-    let gap = gaps.copied().find_map(|(other, gap)| (other == endpoint).then_some(gap));
-    state.verifier.get_advisory_timeout() * timeout_count
+    let is_connected = entry.get_stream_activity().is_some_and(|(_, is_connected)| is_connected);
+    let timeout_count =
+        u32::from(entry.progress_at.is_some() || (is_connected && machine.answered_at.is_none()))
+            .max(2 * u32::from(state.get_machine(endpoint).has_local_delay && machine.answered_at.is_none()));
+    let half_timeout_count = (2 * timeout_count).max(u32::from(is_connected && machine.has_datagram_answer));
+    let has_queued = state.table.machines().values().any(|other| other.wait_count > 0);
+    let is_claim = matches!(state.get_request(id), Some((_, Purpose::Advisory { tip: None, .. })));
+    let gap = plan.advisory.gaps.iter().find_map(|(other, gap)| (*other == endpoint).then_some(*gap));
+    state.verifier.get_advisory_timeout() / 2 * half_timeout_count
         + state.table.get_spread_allowance() * u32::from(machine.answered_at.is_some())
         + match gap {
             // Under load, the other side of a partition cannot be told from a staller, and a refusal is the safe result.
@@ -318,13 +335,6 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
             {
                 policy.request_timeout
             }
-            // Without attestations, no mark speaks against it. But no machine reports a load, so its rounds share one timeout.
-            Some(AdvisoryGap::Heavier(_))
-                if state.evidence().has_monitors() && !state.evidence().is_attested() =>
-            {
-                let used_duration = state.verifier.get_advisory_duration(endpoint);
-                policy.request_timeout.saturating_sub(used_duration).max(compute_loss_allowance(state, id))
-            }
             Some(AdvisoryGap::Heavier(_)) => compute_loss_allowance(state, id),
             // A restart may have interrupted its audit, whose round had this time.
             Some(AdvisoryGap::Claim)
@@ -332,11 +342,11 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
             {
                 policy.request_timeout
             }
-            Some(AdvisoryGap::Claim)
-                if machine.is_busy && (machine.greeting.is_some() || state.has_load_witness(plan)) =>
-            {
-                BUSY_DELAY
+            // A machine that is too busy to answer cannot say so. Once the sync has waited in a queue, it gets the window of a drawn peer.
+            _ if is_claim && (machine.is_busy || (state.may_be_loaded() && has_queued)) => {
+                policy.claim_timeout
             }
+            _ if is_claim && state.may_be_loaded() => BUSY_DELAY,
             _ => Duration::ZERO,
         }
 }

@@ -115,11 +115,12 @@ impl Planner<'_> {
         wait_until(has_passed && fork.is_located() && fork.start.height == fork.common_height)
     }
 
-    /// Returns whether `tip` has clearly more work after its fork than k blocks of `winner`. Samples of a shorter span cost a forger little.
+    /// Returns whether `winner` is a fork or a distant ancestor of `tip`. A tip up to k blocks on top of it endangers no promise.
     fn is_costly(&self, winner: TipIndex, tip: TipIndex) -> bool {
-        let suffix_work = self.evidence.compute_suffix_work(self.evidence.get_tip(winner).header());
-        self.get_work(tip).saturating_sub(self.evidence.locate_fork(winner, tip).start.work)
-            > suffix_work.saturating_add(suffix_work / 16)
+        let (own, start) = (self.evidence.get_tip(winner), self.evidence.locate_fork(winner, tip).start);
+        start.height < own.block().height
+            || self.evidence.get_tip(tip).block().height.saturating_sub(start.height)
+                > self.evidence.consensus().suffix_length()
     }
 
     /// Continues once `tip` has answered as many samples as either side of a close race, and needs its machine for no proof.

@@ -185,7 +185,7 @@ fn run_syncs_with_a_corrupting_entry(has_failed_audit: bool) -> Tally {
     tally
 }
 
-/// A monitor names a staller that it reaches as faulty after one audit.
+/// A monitor names a staller that it reaches as faulty after three audits.
 #[test]
 fn an_entry_that_corrupts_its_data_on_a_busy_network_causes_no_refusal() {
     run_syncs_with_a_corrupting_entry(true).assert_targets(0, HOSTILE_LIMIT);

@@ -11,7 +11,7 @@ use std::{
 use superblock_client_core::sync::Transport;
 use superblock_proof::Prover;
 use superblock_responder::AdmissionStage;
-use superblock_simulator::{SimulatedMonitor, SimulatedPeer, SyncSetup, is_round};
+use superblock_simulator::{ReplyFilter, SimulatedMonitor, SimulatedPeer, SyncSetup, is_round};
 use superblock_testkit::{
     adversary::{Action, RelayFault},
     chains::{build_branch, build_stored_chain},
@@ -61,11 +61,7 @@ fn build_node(prover: &Arc<Prover>, side: Side, load: Load) -> SimulatedPeer {
                 true => SimulatedPeer::from_queue(prover, |_, _| Duration::ZERO),
                 false => SimulatedPeer::from_prover(prover),
             };
-            let node = node.delay_messages(move |message, _| delay * u32::from(is_round(message)));
-            node.alter_datagrams(move |_, request, actions| {
-                let is_data = matches!(request, DatagramRequest::Data { .. } | DatagramRequest::Query { .. });
-                [vec![Action::Delay(delay * u32::from(is_data))], actions].concat()
-            })
+            delay_node_rounds(node, delay)
         }
         (Load::Queued(seconds), Side::Heavier) => {
             SimulatedPeer::from_queue(prover, move |now, _: AdmissionStage| {
@@ -308,30 +304,120 @@ fn a_relayed_claim_shortens_no_deadline_of_a_distant_down_peer() {
     }
 }
 
-/// The link between the sides passes the monitors' probes, but no audit.
-fn list_tips_with_faulty_heavier_side(load: Load) -> Vec<superblock_chain::Hash> {
-    let partition =
-        Partition { heavier_peer_count: 2, heavier_monitor_count: Some(0), entry: Some(Side::Lighter), load };
-    let run_sync = |mut setup: SyncSetup| {
-        for monitor in &mut setup.monitors {
-            monitor.faulty_keys = std::mem::take(&mut monitor.down_keys);
-        }
-        setup.entries[0].relay_fault = RelayFault::None;
-        setup.run_sync().outcome.result.ok().map(|chain| chain.tip().hash)
-    };
-    partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().filter_map(run_sync).collect()
-}
-
+/// The link between the sides passes the monitors' probes, but no audit. Hostile faulty peers precede the honest ones.
 #[test]
-fn a_heavier_side_that_is_attested_faulty_gives_its_tip_on_an_idle_network() {
-    assert_eq!(list_tips_with_faulty_heavier_side(Load::Idle), [HONEST.tip().hash; 4]);
+fn a_heavier_side_that_is_attested_faulty_gives_its_tip() {
+    for load in [Load::Idle, Load::Busy, Load::Swamped(Side::Heavier), Load::Queued(5)] {
+        for entry in [Some(Side::Lighter), None] {
+            let partition = Partition { heavier_peer_count: 3, entry, load, ..HEAVIER_ENTRY };
+            for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+                // Over Noise, a claim reports no load.
+                if load == Load::Swamped(Side::Heavier) && setup.options.transport == Transport::Streams {
+                    continue;
+                }
+                setup.peers[LIST_LENGTH - 3..LIST_LENGTH - 1].fill(SimulatedPeer::new_silent());
+                for monitor in &mut setup.monitors {
+                    monitor.faulty_keys = std::mem::take(&mut monitor.down_keys);
+                }
+                let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+                assert_eq!(result, Ok(HONEST.tip()), "{partition:?}, seed {}", setup.seed);
+            }
+        }
+    }
 }
 
+/// It answers like the stallers of `an_entry_that_corrupts_its_data_on_a_busy_network_causes_no_refusal`.
 #[test]
 #[should_panic(expected = "T83: ")]
-fn a_heavier_side_that_is_attested_faulty_gives_no_lighter_tip_under_load() {
-    let tips = list_tips_with_faulty_heavier_side(Load::Busy);
-    assert!(!tips.contains(&LIGHTER.tip().hash), "T83: a sync has verified the lighter side");
+fn a_slow_faulty_peer_that_reports_no_load_gives_no_lighter_tip_among_busy_nodes() {
+    let partition =
+        Partition { load: Load::Swamped(Side::Lighter), entry: Some(Side::Lighter), ..HEAVIER_DOWN_PEER };
+    let mut setup = partition.set_up_syncs(&HONEST, &LIGHTER).swap_remove(0);
+    assert_adopts_honest_tip(&setup.run_sync());
+    setup
+        .monitors
+        .iter_mut()
+        .for_each(|monitor| monitor.faulty_keys = std::mem::take(&mut monitor.down_keys));
+    let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+    assert!(result != Ok(LIGHTER.tip()), "T83: a faulty mark has made a slow honest peer late");
+}
+
+/// It answers like a hung peer, which may cost a sync less than 1 s.
+#[test]
+#[should_panic(expected = "T69: ")]
+fn a_heavier_down_peer_that_does_not_run_for_2_s_on_an_idle_network_gives_no_lighter_tip() {
+    let mut setup = HEAVIER_DOWN_PEER.set_up_syncs(&HONEST, &LIGHTER).swap_remove(0);
+    setup.peers[LIST_LENGTH - 1].pauses.push(Duration::ZERO..to_duration(2000));
+    let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+    assert!(result != Ok(LIGHTER.tip()), "T69: a pause has made an honest peer late");
+}
+
+/// A node without CPU time cannot say that it is busy.
+#[test]
+fn a_heavier_down_peer_that_does_not_run_under_load_gives_its_tip() {
+    for (queue_milliseconds, pause_milliseconds) in [(0, 1500), (800, 4500)] {
+        let node = SimulatedPeer::from_queue(&LIGHTER, move |now, _| {
+            to_duration(queue_milliseconds).saturating_sub(now)
+        });
+        for entry in [Some(Side::Lighter), None] {
+            let partition = Partition { entry, ..HEAVIER_DOWN_PEER };
+            for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+                let lighter_nodes = setup.peers[..LIST_LENGTH - 1].iter_mut().chain(&mut setup.entries);
+                lighter_nodes
+                    .for_each(|own| *own = SimulatedPeer { relay_fault: own.relay_fault, ..node.clone() });
+                setup.peers[LIST_LENGTH - 1].pauses.push(Duration::ZERO..to_duration(pause_milliseconds));
+                let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+                assert_eq!(
+                    result,
+                    Ok(HONEST.tip()),
+                    "{partition:?}, seed {}, {pause_milliseconds} ms",
+                    setup.seed
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_busy_heavier_entry_that_does_not_run_for_3_s_after_its_hello_gives_its_tip() {
+    for mut setup in (Partition { load: Load::Busy, ..HEAVIER_ENTRY }).set_up_syncs(&HONEST, &LIGHTER) {
+        for start in (200..1000).step_by(100) {
+            setup.entries[0].pauses = Vec::from_iter(Some(to_duration(start)..to_duration(start + 3000)));
+            let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+            assert_eq!(result, Ok(HONEST.tip()), "seed {}, pause from {start} ms", setup.seed);
+        }
+    }
+}
+
+/// Each of the rounds of `node` takes `delay`.
+fn delay_node_rounds(node: SimulatedPeer, delay: Duration) -> SimulatedPeer {
+    let node = node.delay_messages(move |message, _| delay * u32::from(is_round(message)));
+    node.alter_datagrams(move |_, request, actions| {
+        let is_data = matches!(request, DatagramRequest::Data { .. } | DatagramRequest::Query { .. });
+        [vec![Action::Delay(delay * u32::from(is_data))], actions].concat()
+    })
+}
+
+#[test]
+fn the_rounds_of_a_slow_heavier_entry_may_exceed_5_s_in_an_unattested_sync() {
+    for mut setup in HEAVIER_ENTRY.set_up_syncs(&HONEST, &LIGHTER) {
+        setup.monitors.fill(SimulatedMonitor::new(SimulatedPeer::new_silent()));
+        setup.entries[0] = delay_node_rounds(setup.entries[0].clone(), to_duration(2000));
+        let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+        assert_eq!(result, Ok(HONEST.tip()), "seed {}", setup.seed);
+    }
+}
+
+/// It has answered its samples, and its proof takes 3 s.
+#[test]
+fn a_short_heavier_fork_gets_5_s_for_its_proof() {
+    let mut setup = HEAVIER_DOWN_PEER.set_up_syncs(&HONEST, &build_fork(20, 10)).swap_remove(0);
+    let node = SimulatedPeer { accepts_streams: false, ..setup.peers[LIST_LENGTH - 1].clone() };
+    setup.peers[LIST_LENGTH - 1] = node.alter_datagrams(|_, request, actions| {
+        let delay = to_duration(3000) * u32::from(matches!(request, DatagramRequest::Data { .. }));
+        [vec![Action::Delay(delay)], actions].concat()
+    });
+    assert_adopts_honest_tip(&setup.run_sync());
 }
 
 /// No relay of the lighter side reaches a monitor of the heavier one, so those syncs are not attested.
@@ -528,26 +614,53 @@ fn a_loss_of_10_percent_does_not_hide_a_heavier_down_peer() {
     assert_eq!(list_lighter_seeds_with_loss(HEAVIER_DOWN_PEER, 0), [0; 0]);
 }
 
-#[test]
-fn one_lost_datagram_does_not_hide_a_heavier_down_peer_under_load() {
-    let partition = Partition { load: Load::Busy, entry: Some(Side::Lighter), ..HEAVIER_DOWN_PEER };
+/// Asserts that each sync by datagram adopts the tip of a heavier *down* peer, to which its first `lost_count` datagrams are lost.
+#[track_caller]
+fn assert_losses_hide_no_down_peer(load: Load, entry: Option<Side>, lost_count: usize) {
+    let partition = Partition { load, entry, ..HEAVIER_DOWN_PEER };
     for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().step_by(2) {
-        setup.peers[LIST_LENGTH - 1] = build_node(&HONEST, Side::Heavier, Load::Busy)
-            .alter_datagrams(|context, _, actions| if context.index == 0 { Vec::new() } else { actions });
-        assert_adopts_honest_tip(&setup.run_sync());
+        let request_count = AtomicUsize::new(0);
+        setup.peers[LIST_LENGTH - 1] =
+            build_node(&HONEST, Side::Heavier, load).alter_datagrams(move |_, request, actions| {
+                let is_direct = request.get_tag() != Default::default();
+                if is_direct && request_count.fetch_add(1, Ordering::Relaxed) < lost_count {
+                    Vec::new()
+                } else {
+                    actions
+                }
+            });
+        let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+        assert_eq!(
+            result,
+            Ok(HONEST.tip()),
+            "T69: {lost_count} lost datagrams have made an honest peer late"
+        );
     }
 }
 
 #[test]
+fn four_lost_datagrams_do_not_hide_a_heavier_down_peer() {
+    for entry in [Some(Side::Lighter), None] {
+        (1..=4).for_each(|lost_count| assert_losses_hide_no_down_peer(Load::Idle, entry, lost_count));
+    }
+}
+
+#[test]
+fn one_lost_datagram_does_not_hide_a_heavier_down_peer_under_load() {
+    assert_losses_hide_no_down_peer(Load::Busy, Some(Side::Lighter), 1);
+}
+
+/// With a second datagram, `a_crash_is_contained_with_monitors` of the population model fails.
+#[test]
 #[should_panic(expected = "T69: ")]
 fn one_lost_datagram_does_not_hide_a_heavier_down_peer_under_load_without_a_listed_entry() {
-    let partition = Partition { load: Load::Busy, ..HEAVIER_DOWN_PEER };
-    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().step_by(2) {
-        setup.peers[LIST_LENGTH - 1] = build_node(&HONEST, Side::Heavier, Load::Busy)
-            .alter_datagrams(|context, _, actions| if context.index == 0 { Vec::new() } else { actions });
-        let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
-        assert!(result != Ok(LIGHTER.tip()), "T69: one lost datagram has made an honest peer late");
-    }
+    assert_losses_hide_no_down_peer(Load::Busy, None, 1);
+}
+
+#[test]
+#[should_panic(expected = "T69: ")]
+fn two_lost_datagrams_do_not_hide_a_heavier_down_peer_under_load() {
+    assert_losses_hide_no_down_peer(Load::Busy, Some(Side::Lighter), 2);
 }
 
 #[test]
@@ -563,17 +676,6 @@ fn four_lost_claims_do_not_hide_an_idle_heavier_entry_among_busy_nodes() {
             });
         assert_adopts_honest_tip(&setup.run_sync());
     }
-}
-
-/// Every sync asks it, so it gets no third one.
-#[test]
-#[should_panic(expected = "T69: ")]
-fn two_lost_datagrams_do_not_hide_a_heavier_down_peer() {
-    let mut setup = HEAVIER_DOWN_PEER.set_up_syncs(&HONEST, &LIGHTER).swap_remove(0);
-    setup.peers[LIST_LENGTH - 1] = build_node(&HONEST, Side::Heavier, Load::Idle)
-        .alter_datagrams(|context, _, actions| if context.index < 2 { Vec::new() } else { actions });
-    let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
-    assert!(result != Ok(LIGHTER.tip()), "T69: two lost datagrams have made an honest peer late");
 }
 
 /// TCP's retransmissions take longer than a marked staller may delay a sync.
@@ -594,6 +696,55 @@ fn a_long_queue_at_only_the_heavier_side_gives_no_lighter_tip() {
         let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
         assert!(result != Ok(LIGHTER.tip()), "T69: a queue of 20 s has made an honest peer late");
     }
+}
+
+/// Returns the syncs that adopt the lighter tip, each with whether it has a claim of the heavier side. The client's link passes no
+/// datagram over 1,000 bytes, or none after its first ones. TCP works throughout.
+fn list_lighter_syncs_with_failing_udp(load: Load) -> Vec<(bool, String)> {
+    let drop_large_replies = |node: &mut SimulatedPeer| {
+        *node = node.clone().alter_datagrams(|_, _, mut actions| {
+            actions.retain(|action| !matches!(action, Action::Send(bytes) if bytes.len() > 1000));
+            actions
+        })
+    };
+    let mut failures = Vec::new();
+    for partition in
+        [HEAVIER_ENTRY, HEAVIER_DOWN_PEER, Partition { entry: Some(Side::Lighter), ..HEAVIER_DOWN_PEER }]
+    {
+        for setup in (Partition { load, ..partition }).set_up_syncs(&HONEST, &LIGHTER).into_iter().step_by(2)
+        {
+            let mut narrow_setup = setup.clone();
+            narrow_setup.peers.iter_mut().chain(&mut narrow_setup.entries).for_each(drop_large_replies);
+            let setups =
+                (1..40).map(|count| SyncSetup { reply_filter: ReplyFilter::First(count), ..setup.clone() });
+            for setup in setups.chain([narrow_setup]) {
+                let record = setup.run_sync();
+                let is_heard =
+                    partition.heavier_peer_count == 0 || !record.peers[LIST_LENGTH - 1].claims.is_empty();
+                if record.outcome.result.is_ok_and(|chain| chain.tip() != HONEST.tip()) {
+                    failures.push((
+                        is_heard,
+                        format!("{partition:?}, seed {}, {:?}", setup.seed, setup.reply_filter),
+                    ));
+                }
+            }
+        }
+    }
+    failures
+}
+
+#[test]
+fn a_failure_of_the_clients_udp_does_not_hide_the_heavier_side() {
+    assert_eq!(list_lighter_syncs_with_failing_udp(Load::Idle), []);
+}
+
+/// Under load no link check runs, so UDP that stops just before the request for a *down* peer's claim is not noticed.
+#[test]
+#[should_panic(expected = "T69: ")]
+fn a_failure_of_the_clients_udp_does_not_hide_the_heavier_side_under_load() {
+    let failures = list_lighter_syncs_with_failing_udp(Load::Busy);
+    assert!(failures.iter().all(|(is_heard, _)| !is_heard), "{failures:?}");
+    assert!(failures.is_empty(), "T69: the client's own link has made an honest peer late: {failures:?}");
 }
 
 #[test]

@@ -83,10 +83,10 @@ fn a_hostile_entry_has_no_veto_and_costs_little_time() {
     assert_no_veto(5000, |setup, node| setup.entries = vec![node.clone()]);
 }
 
-/// Such a chain answers every sample, because only its last blocks and its proof are forged.
-#[test]
-fn a_down_peer_with_a_sewn_chain_delays_no_sync_by_2_s() {
-    let mut sewn_count = 0;
+/// Such a chain answers every sample, because only its last blocks and its proof are forged. Returns the `sewn_block_count` of each
+/// sync's forger, with that sync's duration.
+fn measure_syncs_with_sewn_chains() -> Vec<(u64, Duration)> {
+    let mut durations = Vec::new();
     for seed in 0..24 {
         let options = AdversaryOptions {
             fault: Some(Fault::None),
@@ -94,10 +94,11 @@ fn a_down_peer_with_a_sewn_chain_delays_no_sync_by_2_s() {
             ..AdversaryOptions::new(Strategy::ChainSewing, seed)
         };
         let adversary = Adversary::build(options, HONEST.view().clone()).unwrap();
-        if !adversary.variant().to_string().contains("sewn_block_count") {
+        let variant = adversary.variant().to_string();
+        let Some(block_count) = variant.split(' ').find_map(|field| field.strip_prefix("sewn_block_count="))
+        else {
             continue;
-        }
-        sewn_count += 1;
+        };
         let mut setup = set_up_clients(&fill_list(&[])).swap_remove(0);
         setup.peers[0] =
             SimulatedPeer::from_adversary(&adversary).alter_datagrams(|_, request, actions| match request {
@@ -108,12 +109,38 @@ fn a_down_peer_with_a_sewn_chain_delays_no_sync_by_2_s() {
         setup.monitors.iter_mut().for_each(|monitor| monitor.down_keys = vec![0]);
         let record = setup.run_sync();
         assert_adopts_honest_tip(&record);
-        assert!(record.elapsed < to_duration(2000), "{}: {:?}", adversary.variant(), record.elapsed);
+        durations.push((block_count.parse().unwrap(), record.elapsed));
     }
-    assert!(sewn_count >= 6, "{sewn_count}");
+    assert!(durations.len() >= 6, "{durations:?}");
+    durations
 }
 
+/// One sewn block lies on top of the honest tip. More are a fork that has really outmined it.
 #[test]
+fn a_sewn_block_delays_no_sync_by_2_s_and_a_sewn_fork_by_one_timeout_more() {
+    let durations = measure_syncs_with_sewn_chains();
+    assert!(durations.iter().any(|(block_count, _)| *block_count == 1), "{durations:?}");
+    for (block_count, duration) in durations {
+        let limit = to_duration(2000) + ROUND_TIMEOUT * u32::from(block_count > 1);
+        assert!(duration < limit, "{block_count} blocks: {duration:?}");
+    }
+}
+
+/// Until its proof arrives, it answers like the honest peer of `a_short_heavier_fork_gets_5_s_for_its_proof`.
+#[test]
+#[should_panic(expected = "T75: ")]
+fn a_down_peer_with_a_sewn_chain_delays_no_sync_by_2_s() {
+    for (block_count, duration) in measure_syncs_with_sewn_chains() {
+        assert!(
+            duration < to_duration(2000),
+            "T75: {block_count} sewn blocks have delayed a sync by {duration:?}"
+        );
+    }
+}
+
+/// It answers like the honest entry of `the_rounds_of_a_slow_heavier_entry_may_exceed_5_s_in_an_unattested_sync`.
+#[test]
+#[should_panic(expected = "T75: ")]
 fn the_rounds_of_a_slow_entry_share_one_timeout_in_an_unattested_sync() {
     let entry = SimulatedPeer::from_prover(&HONEST);
     let options = AdversaryOptions {
@@ -133,10 +160,10 @@ fn the_rounds_of_a_slow_entry_share_one_timeout_in_an_unattested_sync() {
             SyncSetup { monitors: monitors.clone(), entries: vec![entry.clone()], ..setup.clone() }.run_sync()
         });
         assert_adopts_honest_tip(&record);
-        // Its last round still gets the time for TCP's retransmissions.
+        assert!(record.elapsed < control.elapsed + 6 * ROUND_TIMEOUT, "{:?}", record.elapsed);
         assert!(
             record.elapsed < control.elapsed + ROUND_TIMEOUT + to_duration(2500),
-            "{:?} against {:?}",
+            "T75: a slow entry has delayed a sync to {:?} against {:?}",
             record.elapsed,
             control.elapsed
         );

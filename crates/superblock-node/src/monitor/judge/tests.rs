@@ -1,4 +1,7 @@
-use std::sync::{Arc, LazyLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
 
 use rand::{SeedableRng, rngs::StdRng};
 use superblock_chain::{Hash, MemoryChain};
@@ -432,22 +435,21 @@ fn staller_becomes_faulty_across_a_restart_and_a_list_and_a_repeat_doubles_that(
 }
 
 #[test]
-fn one_failed_audit_keeps_wallets_from_asking_a_peer_only_while_it_answers_and_passes_none() {
-    let key = vec![shorten_key(&get_key(0))];
-    let later_strategies: [Strategy; _] = [&|_| None, &|_| claim_tip(&FORKS[1])];
-    for later_strategy in later_strategies {
-        let mut simulation = Simulation::start(0);
-        assert_eq!(simulation.run(5, 1, &stall).pop().unwrap()[0], Status::Down);
-        assert_eq!(
-            simulation.judge.select_marks(simulation.now),
-            Marks { faulty: key.clone(), down: Vec::new() }
-        );
-        simulation.run(8, 1, later_strategy);
-        assert_eq!(
-            simulation.judge.select_marks(simulation.now),
-            Marks { faulty: Vec::new(), down: key.clone() }
-        );
+fn attestation_names_a_staller_as_faulty_only_after_three_failed_audits() {
+    let (mut simulation, keys) = (Simulation::start(0), vec![shorten_key(&get_key(0))]);
+    let mut audit_counts = BTreeSet::new();
+    for _ in 0..20 {
+        simulation.run(1, 1, &stall);
+        let audit_count = simulation.judge.peers[&get_key(0)].unserved_tips.len();
+        let expected_marks = match audit_count {
+            0 => continue,
+            1 | 2 => Marks { faulty: Vec::new(), down: keys.clone() },
+            _ => Marks { faulty: keys.clone(), down: Vec::new() },
+        };
+        assert_eq!(simulation.judge.select_marks(simulation.now), expected_marks, "{audit_count} audits");
+        audit_counts.insert(audit_count);
     }
+    assert_eq!(audit_counts, BTreeSet::from([1, 2, 3]));
 }
 
 #[test]
@@ -470,11 +472,20 @@ fn no_crash_overload_or_lagging_monitor_makes_a_key_faulty() {
             stall(request).filter(|_| request.path != Path::Direct(Carrier::Tcp))
         }),
         ("a slow download from one peer", 1, &|_| claim_tip(&FORKS[1])),
+        ("a minority that refuses audits while the others miss probes in turn", PEER_COUNT, &|request| {
+            match request.index < PEER_COUNT / 3 {
+                true => stall(request),
+                false => answer_honestly(request)
+                    .filter(|_| (request.elapsed.as_secs() + request.index as u64) % 6 >= 2),
+            }
+        }),
     ];
     for (name, peer_count, strategy) in cases {
         let steps = Simulation::start(0).run(120, peer_count, strategy);
         assert!(has_status(&steps, Status::Down) && !has_status(&steps, Status::Faulty), "{name}");
     }
+    let steps = Simulation::start(0).run(120, PEER_COUNT, &stall);
+    assert!(steps.iter().flatten().all(|status| *status == Status::Healthy), "all peers refuse audits");
 }
 
 #[test]
