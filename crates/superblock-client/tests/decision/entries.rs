@@ -283,10 +283,11 @@ fn an_outage_of_the_paths_to_the_peers_hides_no_heavier_machine_behind_a_relayed
 /// The process runs once a second.
 #[test]
 fn a_hidden_tab_leaves_a_dead_or_hung_entry() {
-    for entry in [SimulatedPeer::new_unreachable(), start_late(&HONEST, FOREVER)] {
-        for setup in
-            set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &[entry, SimulatedPeer::from_prover(&HONEST)])
-        {
+    let faulty_entries = [SimulatedPeer::new_unreachable(), start_late(&HONEST, FOREVER)];
+    for (entry, index) in faulty_entries.iter().flat_map(|entry| [(entry, 0), (entry, 1)]) {
+        let mut entries = list_peers(&HONEST, 2);
+        entries[index] = entry.clone();
+        for setup in set_up_syncs(list_peers(&HONEST, LIST_LENGTH), &entries) {
             let mut setup = add_firewall(setup, Firewall::Browser);
             setup.options.timer_resolution = Duration::from_secs(1);
             setup.suspensions = Vec::from_iter(
