@@ -115,6 +115,7 @@ Each entry records one decision with its options, measurements and wrong guesses
 | [sends](sends.md) | Sends: who knows that bytes are new, and what undoes a withdrawal | |
 | [signed-lists](signed-lists.md) | Signed lists: the network's name, superseded lists and key rotation | |
 | [simulator](simulator.md) | The simulator and its oracle | partly: [simulator-judge](simulator-judge.md) |
+| [pacing](pacing.md) | Three bounds on what an unanswered call sends, of which none was kept | |
 | [silent-syncs](silent-syncs.md) | What a sync sends while only hostile peers answer, or no relay works | |
 | [simulator-judge](simulator-judge.md) | A judge without exemptions | |
 | [stateless-load](stateless-load.md) | The stateless prover under load | [relay-load](relay-load.md) |

@@ -2,7 +2,7 @@
 
 Found by a model that ran the population tests with eight seeds, and traced by another.
 
-**Symptom.** Of a burst of 100,000 syncs a second for 2 s, seeds 1 to 8 verified 100, 60, 51, 87, 47, 99, 90 and 80%. From 10 s on, about four slow nodes got 1,000 claim requests a second between them and answered none.
+**Symptom.** Of a burst of 100,000 syncs a second for 2 s, seeds 1 to 8 verified 100, 60, 51, 87, 47, 99, 90 and 80%. In the third, claim requests were most of the packets from 10 s on. About an eighth of them were answered, and the traced phones all waited for the same four nodes.
 
 **Cause.** A claim was [pending](../holds.md) for 8 s after its peer's last *reply*. A relay that has just started has none, and an idle one probes each of 20 peers every 80 s.
 So a peer that the first hellos of a surge silenced for a moment looked long dead. Every sync that drew it made a full attempt, which kept it silent.

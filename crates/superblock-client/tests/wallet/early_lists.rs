@@ -131,6 +131,19 @@ async fn false_version_of_a_listed_entry_delays_one_sync_a_day() {
     }
 }
 
+/// Many entry machines that are not busy can together overload the peers.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "L34: ")]
+async fn list_of_an_idle_listed_entry_causes_no_request_to_a_peer() {
+    let mut listed = ListedNetwork::new_with_hellos(8);
+    listed.network.network_file.roles.entries = vec![listed.addresses[31].clone().into()];
+    listed.publish_list(5, 1..9);
+    assert!(listed.network.open_client().sync(TIMEOUT).await.unwrap().result.is_ok());
+    let datagrams = listed.network.peers[..8].iter().flat_map(|peer| peer.datagrams.lock().unwrap().clone());
+    let hello_count = datagrams.filter(|request| matches!(request, DatagramRequest::Hello { .. })).count();
+    assert!(hello_count <= 1, "L34: the peers got {hello_count} hellos for their versions");
+}
+
 #[tokio::test(start_paused = true)]
 async fn list_that_cannot_be_downloaded_prevents_no_sync() {
     let listed = ListedNetwork::new_with_hellos(8);
