@@ -14,6 +14,8 @@ The first answer by datagram now resets it: `connects_during_an_outage_leave_the
 **Cost.** Up to 16 more SYNs from a new phone that an overloaded network has not answered for 20 s.
 
 **Limit.** Those syncs still take over 20 s. The rule does not apply if UDP has worked on that network before, or if the sync follows an overload, because such phones make up a collapse.
-In the case, none of 300 first syncs refuses now. It still fails, because 2 of 150 phones that remember blocked UDP reach their deadline when 3 of 8 peers are dead.
+In the case, none of 300 first syncs refuses now. Until a later fix, 2 of 150 phones that remembered blocked UDP reached their deadline when 3 of 8 peers were dead.
 
-**Test.** `a_dead_minority_prevents_no_first_sync_without_udp`. `a_dead_minority_prevents_no_sync_that_remembers_blocked_udp` is an expected failure.
+**Test.** `a_dead_minority_prevents_no_first_sync_without_udp` and `a_dead_minority_prevents_no_sync_that_remembers_blocked_udp`.
+The delay has the expected failure `a_dead_minority_delays_no_first_sync_without_udp_by_over_two_windows`. Before any answer, a phone cannot tell
+blocked UDP from an overloaded network, so earlier connects would also go to that.

@@ -11,7 +11,7 @@ Found by a model that tested the wallet and wrote none of it. Also listed as K8.
 **Tests.** `failure_is_never_reported_as_not_found` and `a_payment_is_unknown_if_the_connects_to_one_peer_fail_in_any_way`. They and two more had required `not_found` beside a silent peer, and now require `unknown`.
 
 **Cost.** One peer that answers the sync and then fails makes an absent payment `unknown`. Later calls replace that peer if the list has 12 others. On a shorter list, a follower of an absent payment
-waits 8 s for that one in each sync (W88).
+waits 8 s for that one once a minute ([W88](w88-follower-waits-in-each-sync.md)).
 
 **Limit.** Absence has no proof. If all asked peers are hostile, or the honest ones lack the payment's block, a mined payment is still `not_found`.
 

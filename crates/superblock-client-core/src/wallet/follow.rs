@@ -48,6 +48,8 @@ pub struct Follower<P: Platform> {
     /// The clock readings at which the next sync starts at the latest, and the next poll.
     next_sync_time: Duration,
     next_poll_time: Duration,
+    /// Until this clock reading, a search for payments that the last one left unknown does not wait for the peers that have failed.
+    next_full_search_time: Duration,
     /// `None` at the start and after an undecided sync.
     last_tip: Option<BlockReference>,
     /// The undecided syncs in a row.
@@ -87,6 +89,7 @@ impl<P: Platform> Follower<P> {
             watchlist: Watchlist::default(),
             next_sync_time: Duration::ZERO,
             next_poll_time: Duration::MAX,
+            next_full_search_time: Duration::ZERO,
             last_tip: None,
             failure_count: 0,
             poller: Poller::default(),
@@ -143,6 +146,9 @@ impl<P: Platform> Follower<P> {
             } else {
                 SearchScope::AllPeers
             };
+            let skips_late_peers = scope == SearchScope::AllPeers
+                && statuses.iter().all(|status| *status == Some(PaymentStatus::Unknown))
+                && self.client.get_time() < self.next_full_search_time;
             let silence_limit = match self.get_entry_silence_limit() {
                 Some(limit) => Some(if self.has_new_outage() { limit / 3 } else { limit }),
                 None => self.has_new_outage().then_some(OUTAGE_SILENCE_LIMIT),
@@ -158,6 +164,7 @@ impl<P: Platform> Follower<P> {
                     blocks: &[],
                     proven_blocks: &proven_blocks,
                     scope,
+                    skips_late_peers,
                 },
                 hides_sends: false,
                 known_sends: Some(&self.known_sends),
@@ -195,6 +202,10 @@ impl<P: Platform> Follower<P> {
             self.next_sync_time = compute_wake_time(&self.client, self.interval);
             let CallResult { mut sync, search_results, challenges } = result?;
             self.byte_count += sync.byte_count;
+            if !skips_late_peers && sync.result.is_ok() {
+                // The periodic sync can start a fifth of its period early.
+                self.next_full_search_time = self.client.get_time().saturating_add(SYNC_PERIOD / 5 * 4);
+            }
             let (payments, events, has_new_status) =
                 self.watchlist.apply_search_results(&entries, &search_results);
             let has_new_tip = sync

@@ -4,6 +4,8 @@
 //! Actions wait for a machine's first lookup. If that fails, whatever the error is, the machine has no address: its actions
 //! are dropped, and repeat the lookup in the background until one succeeds. After a partial lookup it stands for the machines
 //! that are still unknown, and the known ones are further replicas.
+//!
+//! A listed IP address without a route repeats its peer's address of the other family, until it gains that route.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,17 +21,25 @@ use superblock_client_core::{
     Tickets,
     sync::{Action, Candidate, Endpoint},
 };
-use superblock_net::dial::{HostAddresses, resolve_routes};
+use superblock_net::dial::{DEFAULT_ROUTE_ADDRESSES, HostAddresses, resolve_routes};
 use superblock_wire::{EntryAddress, Host, PeerAddress, WebSocketTarget};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::routes::RouteProbe;
+use super::routes::{RouteMonitor, RouteProbe};
 use crate::Resolver;
 
 /// A longer lookup has failed. By default, each silent name server takes 5 s.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(15);
 /// The delay before a failed lookup is repeated.
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Once a lookup has taken so long, those of the names that the call may need next start too.
+const PREFETCH_DELAY: Duration = Duration::from_millis(400);
+/// That applies to so many peers, in the order of the draw, and to so many monitors and entries.
+const PREFETCH_NODE_COUNT: usize = 16;
+/// A refusal names an unfinished lookup only after this time, and after twice that of the slowest successful one.
+const MINIMUM_STALL_DURATION: Duration = Duration::from_secs(2);
+
+type AddressFuture = BoxFuture<'static, io::Result<HostAddresses>>;
 
 struct Replica {
     listed: PeerAddress,
@@ -43,6 +53,10 @@ struct Replica {
     partial_addresses: Vec<SocketAddr>,
     /// Whether any lookup has started.
     has_lookup: bool,
+    /// Its first lookup, if that has started before any action has needed it.
+    prefetch: Option<AddressFuture>,
+    /// The longest time that one of its lookups has been awaited.
+    lookup_duration: Duration,
     /// Why its latest lookup gave no address.
     lookup_error: Option<String>,
 }
@@ -56,19 +70,23 @@ impl Replica {
             unrouted_addresses: Vec::new(),
             partial_addresses: Vec::new(),
             has_lookup: false,
+            prefetch: None,
+            lookup_duration: Duration::ZERO,
             lookup_error: None,
         }
     }
 
-    /// Returns a machine of the same host at `address`.
+    /// Returns a machine of the same peer at `address`.
     fn create_sibling(&self, address: SocketAddr) -> Self {
-        let resolved = PeerAddress { host: Host::Ip(address.ip()), ..self.listed.clone() };
+        let resolved =
+            PeerAddress { host: Host::Ip(address.ip()), port: address.port(), ..self.listed.clone() };
         Self { resolved: Some(resolved), websocket: self.websocket.clone(), ..Self::new(self.listed.clone()) }
     }
 }
 
 struct Lookup {
-    addresses: BoxFuture<'static, io::Result<HostAddresses>>,
+    addresses: AddressFuture,
+    start_time: Instant,
     actions: Vec<Action>,
     is_reported: bool,
 }
@@ -93,20 +111,35 @@ pub(super) enum Dispatch {
 }
 
 /// Fails if no address of `peer` has a route, because a failed query can hide the other address family or the NAT64
-/// prefix. A listed IPv6 address depends on no query.
+/// prefix. A listed IPv6 address depends on no query. A `substitute` replaces an address that has neither a route nor a translation.
 async fn resolve_peer(
-    resolver: &Resolver,
-    PeerAddress { host, port, .. }: &PeerAddress,
-    has_route: &RouteProbe,
+    resolver: Resolver,
+    PeerAddress { host, port, .. }: PeerAddress,
+    substitute: Option<SocketAddr>,
+    has_route: RouteProbe,
 ) -> io::Result<HostAddresses> {
-    let lookup = resolve_routes(resolver, host, *port, |address, port| has_route((address, port).into()));
+    let lookup = resolve_routes(&resolver, &host, port, |address, port| has_route((address, port).into()));
     let result = timeout(LOOKUP_TIMEOUT, lookup)
         .await
         .map_err(|_| io::Error::other(format!("cannot resolve {host} within {LOOKUP_TIMEOUT:?}")))??;
-    match result.addresses != result.unrouted_addresses || matches!(host, Host::Ip(IpAddr::V6(_))) {
-        true => Ok(result),
-        false => Err(io::Error::other(format!("{host} has no address to which this device has a route"))),
+    match substitute.filter(|_| result.partial_error.is_none()) {
+        _ if result.addresses != result.unrouted_addresses => Ok(result),
+        Some(address) => Ok(HostAddresses { addresses: vec![address], ..result }),
+        None if matches!(host, Host::Ip(IpAddr::V6(_))) => Ok(result),
+        None => Err(io::Error::other(format!("{host} has no address to which this device has a route"))),
     }
+}
+
+/// Returns a routed address of `replicas` in the other family than `replica`, if that has no route and the device has lost none.
+fn find_substitute(replicas: &[Replica], replica: &Replica, routes: &RouteMonitor) -> Option<SocketAddr> {
+    let get_address =
+        |replica: &Replica| replica.listed.to_socket_address().filter(|_| replica.websocket.is_none());
+    let (address, has_route) = (get_address(replica)?, &routes.has_route);
+    let mut others = replicas.iter().filter_map(get_address);
+    let substitute = others.find(|other| other.is_ipv4() != address.is_ipv4() && has_route(*other))?;
+    // Without a default route for IPv6, the resolver does not report a failed query for the NAT64 prefix.
+    let may_hide_prefix = address.is_ipv4() && !has_route(DEFAULT_ROUTE_ADDRESSES[1]);
+    (!has_route(address) && !may_hide_prefix && !routes.is_interrupted(Some(address))).then_some(substitute)
 }
 
 pub(super) struct Directory {
@@ -195,11 +228,38 @@ impl Directory {
             .filter(move |peer| self.resolver.is_some() && self.peers[*peer].iter().any(is_unresolved))
     }
 
-    /// Returns the listed addresses whose lookups have started, and have given no address.
+    /// Returns the listed addresses whose lookups have failed, or have been cancelled after a stall.
     pub(super) fn list_unresolved_addresses(&self) -> Vec<PeerAddress> {
-        let replicas =
-            self.peers.iter().flatten().filter(|replica| replica.has_lookup && replica.resolved.is_none());
-        replicas.map(|replica| replica.listed.clone()).collect()
+        let (resolved, unresolved): (Vec<_>, Vec<_>) =
+            self.peers.iter().flatten().partition(|replica| replica.resolved.is_some());
+        let durations = resolved.iter().map(|replica| 2 * replica.lookup_duration);
+        let limit = durations.fold(MINIMUM_STALL_DURATION, Duration::max);
+        let is_stalled =
+            |replica: &&Replica| replica.lookup_error.is_some() || replica.lookup_duration >= limit;
+        unresolved.into_iter().filter(is_stalled).map(|replica| replica.listed.clone()).collect()
+    }
+
+    /// While a lookup is slow, starts those of further names, so that a sync waits for a slow resolver only once. The monitors and
+    /// entries begin at `first_role_index`, unless that is 0.
+    pub(super) fn prefetch_names(&mut self, first_role_index: usize, has_route: &RouteProbe) {
+        let is_slow =
+            |lookup: &Lookup| !lookup.actions.is_empty() && lookup.start_time.elapsed() >= PREFETCH_DELAY;
+        let Some(resolver) = self.resolver.as_ref().filter(|_| self.lookups.values().any(is_slow)) else {
+            return;
+        };
+        let (peers, roles) = self.peers.split_at_mut(first_role_index);
+        for replica in
+            [peers, roles].into_iter().flat_map(|nodes| nodes.iter_mut().take(PREFETCH_NODE_COUNT)).flatten()
+        {
+            let is_new = replica.resolved.is_none() && !replica.has_lookup && replica.prefetch.is_none();
+            if is_new && matches!(replica.listed.host, Host::Name(_)) {
+                let mut lookup =
+                    resolve_peer(resolver.clone(), replica.listed.clone(), None, has_route.clone()).boxed();
+                // The first poll starts its thread.
+                let result = (&mut lookup).now_or_never();
+                replica.prefetch = Some(result.map_or(lookup, |result| std::future::ready(result).boxed()));
+            }
+        }
     }
 
     /// Adds a replica for each address that has gained a route since its lookup. Returns their peers.
@@ -236,36 +296,39 @@ impl Directory {
                     .remove(&endpoint)
                     .map(|lookup| (lookup.actions, lookup.is_reported))
                     .unwrap_or_default();
-                self.lookups.insert(endpoint, Lookup { addresses, actions, is_reported });
+                self.lookups
+                    .insert(endpoint, Lookup { addresses, start_time: Instant::now(), actions, is_reported });
             }
         }
     }
 
     /// Starts the lookup that `action` needs, and keeps `action` during the first one.
-    pub(super) fn dispatch_action(&mut self, action: Action, has_route: &RouteProbe) -> Dispatch {
+    pub(super) fn dispatch_action(&mut self, action: Action, routes: &RouteMonitor) -> Dispatch {
         let (endpoint, needs_address) = match &action {
             Action::SendDatagram { endpoint, .. } => (*endpoint, true),
             Action::Connect { connection } => (connection.endpoint, true),
             Action::Send { connection, .. } | Action::Close { connection } => (connection.endpoint, false),
         };
         self.contacted_peers.insert(endpoint.peer);
-        let replica = &mut self.peers[endpoint.peer][endpoint.replica];
-        let Some(resolver) = self.resolver.as_ref().filter(|_| replica.resolved.is_none()) else {
+        let (replicas, index) = (&mut self.peers[endpoint.peer], endpoint.replica);
+        let Some(resolver) = self.resolver.as_ref().filter(|_| replicas[index].resolved.is_none()) else {
             return Dispatch::Ready(action);
         };
         if needs_address && !self.lookups.contains_key(&endpoint) {
-            let (resolver, listed, has_route) = (resolver.clone(), replica.listed.clone(), has_route.clone());
-            let is_repeat = replica.lookup_error.is_some();
-            let addresses = Box::pin(async move {
-                if is_repeat {
-                    sleep(LOOKUP_RETRY_DELAY).await;
-                }
-                resolve_peer(&resolver, &listed, &has_route).await
-            });
-            self.lookups.insert(endpoint, Lookup { addresses, actions: Vec::new(), is_reported: false });
+            let substitute = find_substitute(replicas, &replicas[index], routes);
+            let replica = &mut replicas[index];
+            let lookup =
+                resolve_peer(resolver.clone(), replica.listed.clone(), substitute, routes.has_route.clone());
+            let addresses = match replica.lookup_error {
+                Some(_) => sleep(LOOKUP_RETRY_DELAY).then(|()| lookup).boxed(),
+                None => replica.prefetch.take().unwrap_or_else(|| lookup.boxed()),
+            };
+            let lookup =
+                Lookup { addresses, start_time: Instant::now(), actions: Vec::new(), is_reported: false };
+            self.lookups.insert(endpoint, lookup);
             replica.has_lookup = true;
         }
-        match (&replica.lookup_error, self.lookups.get_mut(&endpoint)) {
+        match (&replicas[index].lookup_error, self.lookups.get_mut(&endpoint)) {
             (Some(error), _) => Dispatch::NoAddress(action, error.clone()),
             (None, Some(lookup)) => {
                 lookup.actions.push(action);
@@ -281,7 +344,10 @@ impl Directory {
     }
 
     pub(super) fn cancel_lookups(&mut self) {
-        self.lookups.clear();
+        for (endpoint, lookup) in std::mem::take(&mut self.lookups) {
+            let duration = &mut self.peers[endpoint.peer][endpoint.replica].lookup_duration;
+            *duration = lookup.start_time.elapsed().max(*duration);
+        }
         self.contacted_peers.clear();
     }
 
@@ -304,7 +370,8 @@ impl Directory {
             Some((*endpoint, result))
         });
         let Some((endpoint, result)) = ended else { return Poll::Pending };
-        let Lookup { actions, is_reported, .. } = self.lookups.remove(&endpoint).expect("it was just polled");
+        let Lookup { start_time, actions, is_reported, .. } =
+            self.lookups.remove(&endpoint).expect("it was just polled");
         let replicas = &mut self.peers[endpoint.peer];
         let (is_only_name, replica) = (replicas.len() == 1, &mut replicas[endpoint.replica]);
         let is_reported = is_reported || replica.lookup_error.is_some();
@@ -325,7 +392,9 @@ impl Directory {
                 } else {
                     // Without a new address, this endpoint repeats a known machine.
                     let address = if addresses.is_empty() { first_address } else { addresses.remove(0) };
-                    *replica = Replica { unrouted_addresses, ..replica.create_sibling(address) };
+                    let lookup_duration = start_time.elapsed();
+                    *replica =
+                        Replica { unrouted_addresses, lookup_duration, ..replica.create_sibling(address) };
                 }
                 let has_new_machine = replica.resolved.is_some() || !addresses.is_empty();
                 let siblings =

@@ -139,7 +139,7 @@ impl Session {
 
     /// An action whose endpoint is being resolved is performed after that.
     pub(super) fn perform_action(&mut self, action: Action) {
-        let action = match self.directory.dispatch_action(action, &self.routes.has_route) {
+        let action = match self.directory.dispatch_action(action, &self.routes) {
             Dispatch::Ready(action) => action,
             Dispatch::Deferred => return,
             Dispatch::NoAddress(action, cause) => return self.drop_action(action, cause),
@@ -221,12 +221,13 @@ impl Session {
         }
     }
 
-    /// If a check is due, adds the machines that have gained a route, and returns the interrupted connections.
+    /// If a check is due, prefetches names, adds the machines that have gained a route, and returns the interrupted connections.
     pub(super) fn check_routes(&mut self) -> Vec<ConnectionId> {
         if !self.routes.start_check(self.environment.clock.get_elapsed_time()) {
             return Vec::new();
         }
         self.report_foreign_bytes();
+        self.directory.prefetch_names(self.role_indexes[0].start, &self.routes.has_route);
         self.directory.resolve_routed_addresses(&self.routes.has_route);
         for peer in self.directory.add_routed_addresses(&self.routes.has_route) {
             let count = self.directory.count_replicas(peer);

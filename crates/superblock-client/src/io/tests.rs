@@ -267,6 +267,113 @@ async fn an_ipv4_address_that_gains_its_route_is_reported_without_a_further_acti
     assert_eq!(read_inputs(&mut session).await, [Input::Lookup { endpoint: ENDPOINT, is_pending: false }]);
 }
 
+/// Returns a session that sends no packet, with one machine for each key byte and address of `machines`.
+fn create_listed_session(
+    machines: &[(u8, &str)],
+    resolver: crate::Resolver,
+    routes: RouteMonitor,
+) -> Session {
+    let environment = Environment { datagram_socket: None, ..Environment::default() };
+    let mut session = create_session(([192, 0, 2, 7], 1).into(), environment);
+    let peers = Vec::from_iter(
+        machines
+            .iter()
+            .map(|(byte, address)| format!("{}@{address}", PublicKey([*byte; 32])).parse().unwrap()),
+    );
+    (session.directory, session.routes) = (Directory::new(&peers, Some(resolver)), routes);
+    session
+}
+
+/// Returns the address of `endpoint` after its first lookup.
+async fn resolve_endpoint(session: &mut Session, endpoint: Endpoint) -> Option<SocketAddr> {
+    session.perform_action(Action::SendDatagram { endpoint, datagram: vec![0] });
+    while session.directory.has_pending_lookup() {
+        read_inputs(session).await;
+    }
+    session.directory.find_resolved_address(endpoint)
+}
+
+const DUAL_STACK_MACHINES: [(u8, &str); 2] = [(1, "[2001:db8::7]:6"), (1, "192.0.2.7:4")];
+
+#[tokio::test]
+async fn a_listed_ipv6_address_repeats_the_ipv4_address_of_its_peer_until_it_gains_its_route() {
+    let (route_flag, has_ipv6) = create_flag();
+    let routes = RouteMonitor::new(move |address| address.is_ipv4() || has_ipv6());
+    let mut session = create_listed_session(&DUAL_STACK_MACHINES, Arc::new(|_| Ok(Vec::new())), routes);
+    assert_eq!(resolve_endpoint(&mut session, ENDPOINT).await, "192.0.2.7:4".parse().ok());
+    route_flag.store(true, Relaxed);
+    let is_added = |input: &Input| *input == Input::ReplicaCount { peer: 0, count: 3 };
+    assert!(wait_for_input(&mut session, is_added).await.is_some());
+    assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 2 }), session.get_address(ENDPOINT));
+}
+
+#[tokio::test]
+async fn an_address_whose_family_has_lost_its_route_gets_no_substitute() {
+    let (loss_flag, has_lost_ipv6) = create_flag();
+    let mut routes = RouteMonitor::new(move |address| address.is_ipv4() || !has_lost_ipv6());
+    routes.record_address("[2001:db8::8]:6".parse().unwrap());
+    loss_flag.store(true, Relaxed);
+    let mut session = create_listed_session(&DUAL_STACK_MACHINES, Arc::new(|_| Ok(Vec::new())), routes);
+    assert_eq!(resolve_endpoint(&mut session, ENDPOINT).await, "[2001:db8::7]:6".parse().ok());
+}
+
+#[tokio::test]
+async fn a_listed_ipv4_address_gets_a_substitute_only_if_an_answer_shows_that_there_is_no_nat64() {
+    for (answer, is_partial, expected) in [
+        ("192.0.0.170", false, "[2001:db8::7]:6"),
+        ("64:ff9b::192.0.0.170", false, "[64:ff9b::192.0.2.7]:4"),
+        ("192.0.0.170", true, ""),
+        ("10.0.0.1", false, ""),
+        ("", false, ""),
+    ] {
+        let resolver = Arc::new(move |_: &str| {
+            let (addresses, cause) = (Vec::from_iter(answer.parse()), io::ErrorKind::TimedOut.into());
+            if is_partial {
+                Err(io::Error::other(crate::PartialLookup { addresses, cause }))
+            } else {
+                Ok(addresses)
+            }
+        });
+        let routes = RouteMonitor::new(|address| address.is_ipv6());
+        let mut session = create_listed_session(&DUAL_STACK_MACHINES, resolver, routes);
+        let address = resolve_endpoint(&mut session, Endpoint { peer: 0, replica: 1 }).await;
+        assert_eq!(address, expected.parse().ok(), "answer {answer}, is_partial {is_partial}");
+    }
+}
+
+/// The lookup of the first name ends only once that of the second has started.
+#[tokio::test]
+async fn a_slow_lookup_starts_those_of_the_other_peers() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let receiver = Arc::new(std::sync::Mutex::new(receiver));
+    let shared_receiver = receiver.clone();
+    let resolver = Arc::new(move |name: &str| {
+        match name {
+            "first.test" => shared_receiver.lock().unwrap().recv().map_err(io::Error::other)?,
+            _ => sender.send(()).map_err(io::Error::other)?,
+        }
+        Ok(vec![[192, 0, 2, 7].into()])
+    });
+    let machines = [(1, "first.test:1"), (2, "second.test:1")];
+    let mut session = create_listed_session(&machines, resolver, RouteMonitor::new(|_| true));
+    for peer in 0..2 {
+        assert!(resolve_endpoint(&mut session, Endpoint { peer, replica: 0 }).await.is_some(), "peer {peer}");
+    }
+    assert!(receiver.lock().unwrap().try_recv().is_err(), "the second name had two lookups");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unfinished_lookup_is_reported_only_after_a_stall() {
+    for (seconds, expected_count) in [(1, 0), (3, 1)] {
+        let (resolver, routes) = (Arc::new(|_: &str| Ok(Vec::new())), RouteMonitor::new(|_| true));
+        let mut session = create_listed_session(&[(1, "peer.test:1")], resolver, routes);
+        session.perform_action(Action::SendDatagram { endpoint: ENDPOINT, datagram: vec![0] });
+        tokio::time::advance(Duration::from_secs(seconds)).await;
+        session.directory.cancel_lookups();
+        assert_eq!(session.list_unresolved_addresses().len(), expected_count, "after {seconds} s");
+    }
+}
+
 /// Returns a session that has had an answer and has a pending connect, and the listener of its proxy.
 async fn create_proxy_session() -> (Session, TcpListener) {
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();

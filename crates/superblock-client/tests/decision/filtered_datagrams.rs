@@ -100,3 +100,15 @@ fn distant_peers_that_answer_only_on_a_connection_complete_the_quorum() {
     let record = create_setup(&HONEST, peers).run_sync();
     assert_adopts_honest_tip(&record);
 }
+
+#[test]
+#[should_panic(expected = "T36: ")]
+fn a_dead_minority_delays_no_first_sync_without_udp_by_over_two_windows() {
+    for seed in 0..8 {
+        let mut peers = [list_silent_peers(3), list_peers(&HONEST, 5)].concat();
+        peers.rotate_left(seed as usize);
+        let record = SyncSetup { seed, blocks_udp: true, ..create_setup(&HONEST, peers) }.run_sync();
+        assert_adopts_honest_tip(&record);
+        assert!(record.elapsed <= to_duration(8000), "T36: seed {seed} took {:?}", record.elapsed);
+    }
+}

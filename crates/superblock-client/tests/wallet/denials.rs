@@ -169,3 +169,24 @@ async fn entry_machine_that_answers_a_query_for_an_earlier_tip_is_asked_for_its_
         assert_eq!(report.sync.result.map(|verified| verified.tip.height), Ok(TIP_HEIGHT), "T102");
     }
 }
+
+/// Only `peers[0]` has the proof. It ignores the first searches, and answers the later ones after 4 s.
+#[tokio::test(start_paused = true)]
+async fn follower_waits_only_once_a_minute_for_a_peer_that_leaves_its_payment_unknown() {
+    let (network, id) = (TestNetwork::new(8), build_transaction("main", TIP_HEIGHT + 5).compute_id());
+    network.peers[1..].iter().for_each(|peer| set_inclusion_proof(peer, None));
+    set_inclusion_reaction(&network.peers[0], || Reaction::Ignore);
+    let mut follower = network.open_client().follow(Duration::from_secs(1), TIMEOUT);
+    follower.get_watchlist().watch_payment(id, None);
+    for height in TIP_HEIGHT + 1..=TIP_HEIGHT + 5 {
+        let update = follower.wait_for_payments().await.unwrap();
+        assert_eq!(update.payments[0].status, PaymentStatus::Unknown);
+        let elapsed = update.sync.elapsed;
+        assert!(height == TIP_HEIGHT + 1 || elapsed < Duration::from_secs(1), "W88: {elapsed:?} at {height}");
+        network.set_prover(&build_main_prover(height));
+    }
+    set_inclusion_reaction(&network.peers[0], || Reaction::AnswerAfter(Duration::from_secs(4)));
+    let start_time = tokio::time::Instant::now();
+    wait_for_confirmation(&mut follower).await;
+    assert!(start_time.elapsed() < Duration::from_secs(80), "{:?}", start_time.elapsed());
+}

@@ -288,3 +288,14 @@ async fn list_is_fetched_during_a_sync_without_another_lookup() {
         network.open_with_options(build_socket_options(&network, None).0).sync(TIMEOUT).await.unwrap();
     assert_eq!(report.peers.len(), 3, "the first sync stored no list");
 }
+
+/// The inputs are those of a resolver that fails for the only honest peer's name, so no fix is known.
+#[tokio::test]
+#[should_panic(expected = "K36")]
+async fn a_removed_name_blocks_no_sync_without_monitors() {
+    let network = create_network_with_honest_name().await;
+    network.set_prover(&build_main_prover(TIP_HEIGHT));
+    let options = build_failing_options(&network, || io::ErrorKind::NotFound.into()).0;
+    let report = network.open_with_options(options).sync(TIMEOUT).await.unwrap();
+    assert!(report.result.is_ok(), "K36: {report:?}");
+}

@@ -54,6 +54,8 @@ pub struct SearchRequest<'a> {
     pub proven_blocks: &'a [ProvenBlock],
     /// The peers that are asked for `payments`.
     pub scope: SearchScope,
+    /// Whether an unreliable peer that is late gets no more time while nothing is proved. Its payments are then unknown.
+    pub skips_late_peers: bool,
 }
 
 /// Checks the blocks of a request, and then looks for its payments that have no block on the chain.
@@ -177,6 +179,16 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// Returns whether the search needs no answer from `peer` once that is late.
+    fn can_skip(&self, peer: usize, exchanges: &Exchanges) -> bool {
+        let mut payments = self.proofs.search_results.payments.values();
+        self.request.skips_late_peers
+            && self.searched_ids.is_some()
+            && self.peers.is_replaceable(peer)
+            && !exchanges.has_busy_node()
+            && payments.all(|payment| payment.confirmation.is_none())
+    }
+
     /// Returns the results of a search that has ended with `outcome`.
     pub fn finish(self, outcome: &QueryOutcome) -> SearchResults {
         let asked_peer_count =
@@ -240,6 +252,14 @@ impl QueryHandler for Search<'_> {
                 && self.peers.reports.iter().all(|report| report.peer != entry.peer)
             {
                 exchanges.close(entry.peer);
+            } else if exchanges.list_pending_peers().next().is_some()
+                && exchanges
+                    .list_pending_peers()
+                    .all(|peer| exchanges.is_late(peer) && self.can_skip(peer, exchanges))
+            {
+                Vec::from_iter(exchanges.list_pending_peers())
+                    .into_iter()
+                    .for_each(|peer| exchanges.close(peer));
             } else if exchanges.has_pending_peer() {
                 return;
             } else if !self.reserve.is_empty() && self.needs_reserve() {
