@@ -70,6 +70,8 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t73-deep-ancestor-evades-marks](t73-deep-ancestor-evades-marks.md) | T73: a staller that names a block just over k deep is never marked |
 | [t74-harmless-claims-use-up-complaints](t74-harmless-claims-use-up-complaints.md) | T74: harmless claims use up a wallet's complaints |
 | [t75-marked-stallers-delay-syncs](t75-marked-stallers-delay-syncs.md) | T75, T80: a marked staller delayed every sync (partly fixed) |
+| [t76-rejecting-ipv6-peer](t76-rejecting-ipv6-peer.md) | T76: an IPv6 peer whose firewall rejects blocks syncs without UDP (open) |
+| [t77-peers-with-both-families](t77-peers-with-both-families.md) | T77, T78: a listed address without a route delayed or stopped each sync (partly fixed) |
 | [t81-stored-heavier-tip](t81-stored-heavier-tip.md) | T81: a wallet that had adopted an undrawn machine's heavier tip refused afterwards |
 | [t82-hello-of-a-drawn-peer](t82-hello-of-a-drawn-peer.md) | T82: a sync ignored the heavier tip in a drawn peer's hello |
 | [t83-honest-peer-attested-faulty](t83-honest-peer-attested-faulty.md) | T83: no sync asked an honest heavier peer that was attested faulty (partly fixed) |
@@ -149,6 +151,8 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w83-npm-package-lacks-calls](w83-npm-package-lacks-calls.md) | W83: the npm package lacks two calls, and its dependency |
 | [w84-node-aborts-slow-connect](w84-node-aborts-slow-connect.md) | W84: Node never reaches a distant entry with two address families |
 | [w85-send-stays-with-websocket-entry](w85-send-stays-with-websocket-entry.md) | W85: after one call behind a firewall, sends went to one entry |
+| [w86-lookups-in-sequence](w86-lookups-in-sequence.md) | W86, W121: slow lookups ran in sequence, and a refusal named healthy peers |
+| [w88-follower-waits-in-each-sync](w88-follower-waits-in-each-sync.md) | W88: one peer without TCP delayed each sync of a follower by 8 s |
 | [w89-false-recovery-after-slow-write](w89-false-recovery-after-slow-write.md) | W89: an aborted send with a slow write gave a false `stateRecovery` |
 | [w90-slow-write-loses-cancelled-send](w90-slow-write-loses-cancelled-send.md) | W90, W91: a slow write lost a cancelled send, or failed a verified sync |
 | [w92-entry-decides-confirmations-and-lists](w92-entry-decides-confirmations-and-lists.md) | W92 to W94: a listed entry changed a payment's status, withheld a list, or delayed every sync |
@@ -300,6 +304,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [k26-evasions-of-marks](k26-evasions-of-marks.md) | K26: further evasions of marks |
 | [k27-any-certificate](k27-any-certificate.md) | K27: `wss://` accepts any certificate, and the manual did not say so |
 | [k30-colluding-outbound-peers](k30-colluding-outbound-peers.md) | K30: two colluding outbound peers held each block for 10 s |
+| [k36-unresolved-name-blocks-syncs](k36-unresolved-name-blocks-syncs.md) | K36, T79: a name without a complete answer blocks the syncs that draw it (open) |
 | [k5-k6-unreached-machines](k5-k6-unreached-machines.md) | K5, K6: an honest machine that the wallet never reaches |
 | [k28-entry-memory-and-authentication](k28-entry-memory-and-authentication.md) | K28: the public listener's memory, and five doubts about authentication |
 | [k43-unexplained-wrong-tips](k43-unexplained-wrong-tips.md) | K43: four wrong tips under an overload were never explained |
