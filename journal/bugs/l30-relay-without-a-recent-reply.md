@@ -13,3 +13,5 @@ With a power loss every 2.5 s, they verify 73% to 88% of the load meanwhile, ins
 **Tests.** `a_burst_at_the_target_capacity_causes_no_collapse`, `power_loss_at_the_target_capacity_causes_no_collapse` and `the_claim_of_a_peer_that_has_never_replied_is_pending_at_first`.
 
 **Cost.** If a peer has died since a relay last asked it, the syncs of that relay's first 8 busy seconds wait up to 8 s longer, or 4 s with monitors.
+
+With real processes, `scripts/measure-overload EXECUTABLE overload monitors --quick` shows no difference: three alternating runs verified 55, 73 and 55%, against 71, 48 and 56% without the fix.
