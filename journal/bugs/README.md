@@ -157,7 +157,10 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w90-slow-write-loses-cancelled-send](w90-slow-write-loses-cancelled-send.md) | W90, W91: a slow write lost a cancelled send, or failed a verified sync |
 | [w92-entry-decides-confirmations-and-lists](w92-entry-decides-confirmations-and-lists.md) | W92 to W94: a listed entry changed a payment's status, withheld a list, or delayed every sync |
 | [w95-entries-delay-or-divert-polls](w95-entries-delay-or-divert-polls.md) | W95, W96: dead entries delayed a follower, and a stale machine sent its polls to the peers |
-| [w97-lock-file-revives-withdrawal](w97-lock-file-revives-withdrawal.md) | W97: the lock file of 0.4.0 revives a resumed withdrawal (open) |
+| [w125-state-error-and-notice-for-one-send](w125-state-error-and-notice-for-one-send.md) | W125: a cancelled first attempt both permits another payment and asks for its repeat |
+| [w126-restore-withdraws-resumed-send](w126-restore-withdraws-resumed-send.md) | W126: a restored state withdraws a resumed send again |
+| [w127-websocket-send-stays-pending](w127-websocket-send-stays-pending.md) | W127: a WebSocket wallet shows a lost send as pending |
+| [w97-lock-file-revives-withdrawal](w97-lock-file-revives-withdrawal.md) | W97: the lock file of 0.4.0 revives a resumed withdrawal (partly open) |
 | [w101-websocket-wallet-verifies-lighter-side](w101-websocket-wallet-verifies-lighter-side.md) | W101, W104: a WebSocket hid the heavier side of a partition |
 | [w102-confirm-panics-at-leading-entry](w102-confirm-panics-at-leading-entry.md) | W102: a confirmation panicked if the entry led the peers |
 | [w103-list-locks-out-websocket-wallets](w103-list-locks-out-websocket-wallets.md) | W103: one list with a wrong WebSocket entry locked browsers out |

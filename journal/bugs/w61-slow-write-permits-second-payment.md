@@ -36,9 +36,16 @@ Tests: `test_stalled_storage.py`, in which the send index is a FIFO.
 
 **Cost.** A thread for each call, on which the progress listener now runs. A write of over 10 s at the call's end gives `save_error`, although it may succeed.
 
-**Open.** The Rust library still waits for the file. A binding's call is also late by a sequence of operations that each take less than 10 s, and a cancelled send or offline call waits for the file. Expected failure: `test_cancelled_offline_call_returns`.
+**Open.** The Rust library still waits for the file. A binding's call is also late by a sequence of operations that each take less than 10 s, and a cancelled send or offline call waits for the file.
+Expected failures: `test_cancelled_offline_call_returns`, `test_call_ends_within_1_s_of_its_timeout_or_cancellation`, `confirm_ends_within_1_s_of_its_timeout_although_the_state_file_stalls`.
+
+A limit of 1 s for the calls that store no send was considered again, and not built. After a timeout, it fails a verified sync on a slow disk, which is W91.
+After a cancellation, the abandoned thread can still take a notice. If a concurrent send stores that erasure, and the process exits before the thread has restored it, a `state_recovery` is lost, and the sends with it.
+The limit needs the asynchronous file storage, in which the call itself stops waiting.
 
 ## K22 and K42
 
-One recorded `confirm` took 32.2 s with a timeout of 30 s. `calls_end_at_their_timeouts_despite_tickets_and_stalls` finds no such delay with tickets and stalling peers, so the last write or a starved process are the likelier causes. It was not reproduced.
+One recorded `confirm` took 32.2 s with a timeout of 30 s. `calls_end_at_their_timeouts_despite_tickets_and_stalls` finds no such delay with tickets and stalling peers, so the last write or a starved process are the likelier causes. It was not reproduced, so its expected failure shows only the first of these.
 A send whose peers all stall after the handshake tries four groups for 6 s each, within its timeout. It stays so: the next group can have the one peer that answers.
+A send of 16 KiB allows its first group 79 s, and so never asks the next: a stall after the upload looks like a link of 16 kbit/s, which further uploads would only slow down.
+Expected failure: `large_send_asks_further_peers_if_its_first_group_stalls_after_the_handshake`.

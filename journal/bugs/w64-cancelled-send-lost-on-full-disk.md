@@ -6,7 +6,7 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Cause.** The write ran in a destructor, which discarded its error.
 
-**Fix.** In the bindings the call now ends normally ([W62](w62-cancellation-permits-second-payment.md)): a first attempt fails with the state's error, and any other send returns `save_error`.
+**Fix.** In the bindings the call now ends normally ([W62](w62-cancellation-permits-second-payment.md)): it returns `save_error`. A first attempt failed with the state's error until [W125](w125-state-error-and-notice-for-one-send.md).
 A dropped future or Ctrl-C has no result, so the next one gets `state_recovery` with the transaction's id.
 
 **Tests.** `dropped_send_that_cannot_be_stored_is_reported_by_the_next_result`, `test_cancelled_send_that_cannot_be_stored_says_so`.

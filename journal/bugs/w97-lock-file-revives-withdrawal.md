@@ -1,4 +1,4 @@
-# W97: the lock file of 0.4.0 revives a resumed withdrawal (open)
+# W97: the lock file of 0.4.0 revives a resumed withdrawal (partly open)
 
 Found by a model that tested the wallet and wrote none of it.
 
@@ -6,6 +6,9 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Cause.** `STATE.lock` serves as the index if there is none ([W65](w65-restored-state-unreported.md)), and no later release updates it.
 
-**Not fixed.** After a resumption by 0.5.0, the files equal those of a withdrawal that still holds, and transmitting such a send is worse than a visible refusal. After one by this release, deleting the lock file with the first index would help. That was not tried.
+**Fix.** Each write of the index deletes a lock file that has the record of 0.4.0. Test: `lock_file_of_version_4_revives_no_withdrawal_of_a_resumed_send`.
 
-**Expected failure.** `lock_file_of_version_4_revives_no_withdrawal_of_a_resumed_send`.
+**Cost.** A deletion of the state and its index then also loses the withdrawals of 0.4.0, like any others (W65).
+
+**Open.** If 0.5.0 resumes the send and no later release writes an index, the files after the deletion equal those of a withdrawal that still holds. Transmitting such a send is worse than a visible refusal.
+Expected failure: `lock_file_of_version_4_revives_no_withdrawal_that_release_0_5_has_resumed`.

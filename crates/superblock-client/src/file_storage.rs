@@ -14,7 +14,10 @@ use std::{
 
 use futures_lite::future::{Boxed, block_on};
 use rand::Rng;
-use superblock_client_core::wallet::{DeadlineCheck, Storage, create_generator};
+use superblock_client_core::{
+    state::LOCK_FILE_TAG,
+    wallet::{DeadlineCheck, Storage, create_generator},
+};
 use superblock_net::{copy_file_access, flush_directory, follow_links};
 
 use crate::{ClientError, ProcessLocal, blocking_write::run_write, storage_timer::StorageTimer};
@@ -72,6 +75,12 @@ impl FileStorage {
 
     fn open_index(&self) -> Self {
         Self::new(self.path.with_added_extension("send-index"), self.path.clone())
+    }
+
+    /// Returns the record that release 0.4.0 keeps instead of the index.
+    fn read_lock_file(&self) -> Option<Vec<u8>> {
+        let bytes = read_prefix(&File::open(self.path.with_added_extension("lock")).ok()?).ok()?;
+        bytes.starts_with(&[LOCK_FILE_TAG]).then_some(bytes)
     }
 
     /// Creates the file's directory if it is missing.
@@ -210,15 +219,19 @@ impl Storage for FileStorage {
         let bytes = index
             .load()
             .map_err(|cause| io::Error::new(cause.kind(), format!("{}: {cause}", index.path.display())))?;
-        // Release 0.4.0 keeps the same record in its lock file.
-        Ok(bytes.or_else(|| read_prefix(&File::open(self.path.with_added_extension("lock")).ok()?).ok()))
+        Ok(bytes.or_else(|| self.read_lock_file()))
     }
 
     async fn swap_index(&self, expected: Option<&[u8]>, bytes: &[u8]) -> io::Result<bool> {
         let _operation = self.timer.start_operation();
         let index = self.open_index();
         // `expected` can be the lock file's bytes.
-        index.compare_and_swap(index.load()?.and(expected), bytes).await
+        let is_swapped = index.compare_and_swap(index.load()?.and(expected), bytes).await?;
+        // After a loss of the index, the outdated lock file would undo resumptions. The next swap repeats a failed removal.
+        if is_swapped && self.read_lock_file().is_some() {
+            let _ = fs::remove_file(self.path.with_added_extension("lock"));
+        }
+        Ok(is_swapped)
     }
 
     /// A rename could remove the valid file of a later writer, and would hide the corruption from the next process.

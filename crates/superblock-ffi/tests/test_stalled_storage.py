@@ -133,6 +133,23 @@ def test_cancelled_offline_call_returns(devnet: Devnet, state_path: str) -> None
         asyncio.run(asyncio.wait_for(client.withdraw_send("ab" * 32), 0.1))
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="W61", strict=True)
+@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize("is_send", [False, True])
+def test_call_ends_within_1_s_of_its_timeout_or_cancellation(
+    devnet: Devnet, state_path: str, is_send: bool, is_cancelled: bool
+) -> None:
+    client, timeout_ms = AsyncWalletClient(WalletClient(devnet.network_path, state_path)), 100
+
+    async def run_call() -> object:
+        return await (client.send(b"pay 5", timeout_ms) if is_send else client.sync(timeout_ms))
+
+    start = time.monotonic()
+    with delay_storage(state_path, 2), suppress(asyncio.TimeoutError, WalletError.StateFile):
+        asyncio.run(asyncio.wait_for(run_call(), timeout_ms / 1000 if is_cancelled else None))
+    assert time.monotonic() - start <= timeout_ms / 1000 + 1, "W61"
+
+
 def test_cancelled_follower_returns_and_can_continue(devnet: Devnet, state_path: str) -> None:
     follower = Follower(WalletClient(devnet.network_path, state_path))
     with stall_storage(state_path), pytest.raises(asyncio.TimeoutError):

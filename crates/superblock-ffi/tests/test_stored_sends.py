@@ -84,9 +84,10 @@ def test_cancelled_send_that_cannot_be_stored_says_so(devnet: Devnet, state_path
         task.cancel()
         return await task
 
-    assert asyncio.run(cancel_send(False)).save_error, "W64"
-    with pytest.raises(WalletError.StateFile):
-        asyncio.run(cancel_send(True))
+    for is_first_attempt in (False, True):
+        result = asyncio.run(cancel_send(is_first_attempt))
+        assert result.status == SendStatus.UNKNOWN and result.save_error, "W64, W125"
+        assert result.id in (client.sync().state_recovery or "")
 
 
 def test_send_whose_task_is_cancelled_after_not_sent_is_stored(devnet: Devnet, state_path: str) -> None:

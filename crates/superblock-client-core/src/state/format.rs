@@ -23,7 +23,7 @@ const MAGIC: &[u8] = b"SBWS";
 const INDEX_MAGIC: &[u8] = b"SBWI";
 const INDEX_VERSION: u8 = 1;
 /// That of a lock file whose state has held a send.
-pub(super) const LOCK_FILE_TAG: u8 = 2;
+pub const LOCK_FILE_TAG: u8 = 2;
 /// The version that this release writes. It reads all earlier ones.
 pub const FORMAT_VERSION: u8 = 5;
 

@@ -16,6 +16,7 @@ mod tracker;
 
 pub(crate) use fields::FormatError;
 pub(crate) use format::FORMAT_VERSION;
+pub use format::LOCK_FILE_TAG;
 pub(crate) use known_sends::KnownStableSends;
 pub(crate) use ledger::{LedgerChanges, SendLedger};
 pub(crate) use list_rules::{ListRequirement, ListRules};

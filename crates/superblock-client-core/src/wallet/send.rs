@@ -70,7 +70,8 @@ impl<P: Platform> Wallet<P> {
 
     /// Like [`Self::send_with_options`], for the bindings. Once `cancellation` completes, it transmits nothing more, and
     /// stores the transaction. It then returns `None`, unless the app needs the result: an exception would hide a
-    /// `save_error`, and after a first attempt it would seem to permit another payment.
+    /// `save_error`, and after a first attempt it would seem to permit another payment. A failure to store it is then a
+    /// `save_error` too, because the next result's `state_recovery` tells the app to send it again.
     #[doc(hidden)]
     pub async fn send_until_cancelled(
         &self,
@@ -88,16 +89,15 @@ impl<P: Platform> Wallet<P> {
                 self.platform.sleep(STORAGE_GRACE_PERIOD).await;
             }
         };
-        let result = grace_end.set_on_event(grace_period, send).await;
-        // The app's runtime can discard the outcome of a cancelled call, so its notices are left to the next result.
-        if cancelled.is_set() && !matches!(result, Err(ClientError::Transaction(_))) {
-            self.stage_notice_if_unstored(compute_transaction_id(bytes));
-        }
-        let mut report = result?;
-        if !cancelled.is_set() {
+        let mut report = grace_end.set_on_event(grace_period, send).await?;
+        if cancelled.is_set() {
+            // The app's runtime can discard the outcome of a cancelled call, so its notices are left to the next result.
+            self.stage_notice_if_unstored(report.id);
+            if !options.is_first_attempt && report.save_error.is_none() {
+                return Ok(None);
+            }
+        } else {
             report.state_recovery = self.stage_notices(|ledger| ledger.state_recovery.take());
-        } else if !options.is_first_attempt && report.save_error.is_none() {
-            return Ok(None);
         }
         report.retry_after = (report.accepted_peer_count == 0 && !report.is_withdrawn)
             .then(|| report.retry_after.map_or_else(draw_retry_delay, |delay| self.limit_retry_delay(delay)));
@@ -185,7 +185,10 @@ impl<P: Platform> Wallet<P> {
         // `None` if no write was attempted.
         let write_result = match zip(cancellable_delivery, write).await.1 {
             Some(Err(error))
-                if is_first_attempt && !offer.is_transmitted && self.stays_absent(id, &error) =>
+                if is_first_attempt
+                    && !cancelled.is_set()
+                    && !offer.is_transmitted
+                    && self.stays_absent(id, &error) =>
             {
                 return Err(error);
             }

@@ -122,6 +122,51 @@ async fn restore_that_loses_the_repeat_of_a_withdrawn_send_is_reported() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lost_state_keeps_the_last_of_a_resumption_and_a_withdrawal() {
+    for case in 0..16 {
+        let [is_deleted, is_reopened, has_read_last_state, is_withdrawn_again] =
+            [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let network = TestNetwork::new(8);
+        let (mut app, path) = (network.open_client(), network.get_state_path());
+        let id = app.send(PAYMENT, Duration::ZERO).await.unwrap().id;
+        for id in [id, compute_transaction_id(CANCELLED_PAYMENT)] {
+            app.withdraw_send(id).await.unwrap();
+        }
+        let older_state = fs::read(&path).unwrap();
+        network.open_client().resume_send(PAYMENT).await.unwrap();
+        if is_withdrawn_again {
+            network.open_client().withdraw_send(id).await.unwrap();
+        }
+        if has_read_last_state {
+            app.list_sends().unwrap();
+        }
+        if is_deleted { fs::remove_file(&path) } else { fs::write(&path, older_state) }.unwrap();
+        if is_reopened {
+            app = network.open_client();
+        }
+        assert!(app.sync(TIMEOUT).await.unwrap().state_recovery.is_some(), "case {case}");
+        let actual =
+            (app.send(PAYMENT, TIMEOUT).await.unwrap().is_withdrawn, count_holders(&network, PAYMENT));
+        assert_eq!(actual, if is_withdrawn_again { (true, 0) } else { (false, 8) }, "W126, case {case}");
+        assert!(app.send(CANCELLED_PAYMENT, TIMEOUT).await.unwrap().is_withdrawn, "case {case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn open_client_keeps_a_withdrawal_that_follows_a_restore_of_both_files() {
+    let network = TestNetwork::new(8);
+    let app = network.open_client();
+    let id = app.send(PAYMENT, Duration::ZERO).await.unwrap().id;
+    let paths = [network.get_state_path(), network.get_state_path().with_added_extension("send-index")];
+    let backup = paths.map(|path| (fs::read(&path).unwrap(), path));
+    app.withdraw_send(id).await.unwrap();
+    app.resume_send(PAYMENT).await.unwrap();
+    backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    network.open_client().withdraw_send(id).await.unwrap();
+    assert!(app.send(PAYMENT, TIMEOUT).await.unwrap().is_withdrawn);
+}
+
+#[tokio::test(start_paused = true)]
 async fn removals_of_a_restored_state_explain_no_lost_send() {
     let network = TestNetwork::new(8);
     let id = network.open_client().send(PAYMENT, TIMEOUT).await.unwrap().id;

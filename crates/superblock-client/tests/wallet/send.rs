@@ -2,7 +2,10 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -182,4 +185,18 @@ async fn large_send_awaits_slow_uploads_although_three_peers_accept_at_once() {
         });
     }
     assert_eq!(network.open_client().send(&[7; 16 * 1024], TIMEOUT).await.unwrap().accepted_peer_count, 8);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "K42")]
+async fn large_send_asks_further_peers_if_its_first_group_stalls_after_the_handshake() {
+    let network = TestNetwork::new(20);
+    network.set_round_trip(Duration::from_millis(100));
+    let offer_count = Arc::new(AtomicUsize::new(0));
+    network.set_behavior(move |request| match request {
+        Request::OfferTransaction if offer_count.fetch_add(1, Ordering::Relaxed) < 8 => Reaction::Ignore,
+        _ => Reaction::Answer,
+    });
+    let report = network.open_client().send(&[7; 16 * 1024], TIMEOUT).await.unwrap();
+    assert!(report.accepted_peer_count > 4 && report.elapsed < TIMEOUT, "K42: {report:?}");
 }

@@ -104,7 +104,6 @@ async fn lock_file_of_version_4_reveals_a_restore_and_keeps_its_withdrawal() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "W97")]
 async fn lock_file_of_version_4_revives_no_withdrawal_of_a_resumed_send() {
     let network = TestNetwork::new(1);
     let path = network.get_state_path();
@@ -114,6 +113,27 @@ async fn lock_file_of_version_4_revives_no_withdrawal_of_a_resumed_send() {
     fs::remove_file(path.with_added_extension("send-index")).unwrap();
     fs::remove_file(path).unwrap();
     assert!(!network.open_client().send(b"pending", Duration::ZERO).await.unwrap().is_withdrawn, "W97");
+}
+
+/// Release 0.5.0 changes only the state, so its deletion leaves the files of a withdrawal that still holds.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "W97")]
+async fn lock_file_of_version_4_revives_no_withdrawal_that_release_0_5_has_resumed() {
+    let network = TestNetwork::new(1);
+    let lock_bytes = [&[2][..], &[0; 96], &compute_transaction_id(b"pending").0].concat();
+    fs::write(network.get_state_path().with_added_extension("lock"), lock_bytes).unwrap();
+    assert!(!network.open_client().send(b"pending", Duration::ZERO).await.unwrap().is_withdrawn, "W97");
+}
+
+#[tokio::test(start_paused = true)]
+async fn send_keeps_a_lock_file_of_the_app() {
+    let network = TestNetwork::new(1);
+    let path = network.get_state_path().with_added_extension("lock");
+    for contents in ["", "1234"] {
+        fs::write(&path, contents).unwrap();
+        let _ = network.open_client().send(format!("pay {contents}").as_bytes(), TIMEOUT).await.unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), contents);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -111,6 +111,21 @@ async fn entry_takes_sends_and_proves_payments_but_cannot_deny_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn send_that_the_entry_has_lost_is_unknown_and_is_resent_after_2_s() {
+    for firewall in [0, 3].map(Firewall::new) {
+        let (client, pool) = (firewall.open_client(), &firewall.network.peers[PEER_COUNT].transactions);
+        let _ = client.send(b"a", TIMEOUT).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let send = client.sync(TIMEOUT).await.unwrap().sends[0];
+        assert_eq!((send.status, send.attempt_count), (SendStatus::Pending, 1));
+        pool.lock().unwrap().clear();
+        crate::stored_sends::withhold_receipts(&firewall.network);
+        let send = client.sync(TIMEOUT).await.unwrap().sends[0];
+        assert_eq!((send.status, send.attempt_count), (SendStatus::Unknown, 2), "W127");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn follower_polls_the_entry() {
     for firewall in [0, 3].map(Firewall::new) {
         let (client, interval) = (firewall.open_client(), Duration::from_secs(10));

@@ -199,7 +199,8 @@ impl<'a> Search<'a> {
             results.payments.entry(id).or_insert(Payment::new_unknown(id)).asked_peer_count =
                 asked_peer_count;
         }
-        if has_unasked_peer || !self.entries.is_empty() {
+        results.is_from_entries = !self.entries.is_empty();
+        if has_unasked_peer {
             // That peer may have the payments.
             results.denials.clear();
         }

@@ -29,6 +29,8 @@ pub struct SearchResults {
     pub(super) payments: BTreeMap<Hash, Payment>,
     /// For each denied payment, whether any denial was for the verified tip. Another tip lacks blocks of the verified chain.
     pub(super) denials: BTreeMap<Hash, bool>,
+    /// Whether WebSocket entries have replaced the peers. Their denials give no `NotFound`, and only end a send's `Pending`.
+    pub(super) is_from_entries: bool,
     /// The transactions that a peer says its pool has.
     pub(super) pooled_ids: BTreeSet<Hash>,
 }
@@ -74,7 +76,7 @@ impl SearchResults {
             None if payment.confirmation.is_some() || self.pooled_ids.contains(&payment.id) => {
                 PaymentStatus::Pending
             }
-            None if self.is_denied(&payment) => PaymentStatus::NotFound,
+            None if !self.is_from_entries && self.is_denied(&payment) => PaymentStatus::NotFound,
             None => PaymentStatus::Unknown,
         };
         Payment { status, confirmation, ..payment }
@@ -117,7 +119,7 @@ impl SearchResults {
             PaymentStatus::Confirmed => SendStatus::Confirmed,
             _ if block_status == Some(BlockStatus::Orphaned) => SendStatus::Orphaned,
             PaymentStatus::Pending => SendStatus::Pending,
-            PaymentStatus::NotFound if sent.status == SendStatus::Pending => SendStatus::Unknown,
+            _ if sent.status == SendStatus::Pending && self.is_denied(&payment) => SendStatus::Unknown,
             _ => sent.status,
         };
         (sent.block, send.unchecked_block) = (block, None);
