@@ -372,7 +372,8 @@ fn a_witness_is_asked_unless_its_report_is_authentic_current_and_long() {
     type CreateReport<'a> = &'a dyn Fn(&KeyPair) -> Option<LoadReport>;
     let create_reports: [CreateReport<'_>; 5] = [
         &|_| None,
-        &|keys| sign_report(keys, 5),
+        // A report confirms three times its wait and `REPORT_LAG` more, so one of 4 s would confirm 20 s.
+        &|keys| sign_report(keys, 3),
         &|keys| Some(LoadReport::sign(keys, UNIX_TIME - 16, wait)),
         &|keys| Some(LoadReport::sign(keys, UNIX_TIME + 16, wait)),
         &|keys| {
