@@ -28,6 +28,6 @@ between the phases, so the commands raise their soft limit of descriptors. The c
 
 A node that runs as root in a directory of another user cannot be backed up until the directory is root's. On macOS the commands must run as the owner.
 The [whole path is examined](bugs/o53-parent-owner-redirects-root.md), but a shared directory of root's is not protected while it has no entry of another user.
-Whoever controls the path of a backup can make it lead to another backup of root's.
+A path that [leads from one user to another](bugs/o56-path-leads-to-another-user.md) is refused, but [renames can still redirect root](bugs/o55-renamed-directory-redirects-root.md).
 
 Root without `CAP_SETUID` is refused (O52). Landlock would confine it to the directory without any capability, and was not built: it permits a planted hard link, and binds only one thread, while the verification uses a shared pool.

@@ -331,3 +331,6 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [c8-links-exhaust-descriptors](c8-links-exhaust-descriptors.md) | C8: a scenario of 100 nodes with `link` ran out of descriptors |
 | [o53-parent-owner-redirects-root](o53-parent-owner-redirects-root.md) | O53: the owner of a data directory's parent directed root's commands |
 | [o54-refused-ring-writes](o54-refused-ring-writes.md) | O54: a ring whose writes all failed counted as working |
+| [o55-renamed-directory-redirects-root](o55-renamed-directory-redirects-root.md) | O55 (open): a user can exchange directories that root has put below that user's |
+| [o56-path-leads-to-another-user](o56-path-leads-to-another-user.md) | O56: a user's link led root's commands to another user's directory, or to root's backup |
+| [o57-sigterm-cuts-websocket-sync](o57-sigterm-cuts-websocket-sync.md) | O57: an entry cut a slow WebSocket sync 1.5 s after SIGTERM |

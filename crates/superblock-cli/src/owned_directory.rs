@@ -2,7 +2,7 @@
 //!
 //! The owner can replace any entry at any time, with a link for example, so no check of a path holds until its use.
 //! Root therefore uses the directory only with the owner's credentials, which the kernel checks at each operation.
-//! If any other user can make its path lead elsewhere, root uses the open directory instead.
+//! It refuses a path with a third user's directory or link, and uses the open directory if others can still redirect the path.
 
 mod resolution;
 
@@ -15,7 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use nix::unistd::{Gid, Uid, User, getegid, geteuid, setegid, seteuid};
 #[cfg(not(target_vendor = "apple"))]
 use nix::unistd::{getgrouplist, getgroups, setgroups};
@@ -77,6 +77,10 @@ fn format_descriptor_path(file: &File) -> PathBuf {
     format!("/proc/self/fd/{}", file.as_raw_fd()).into()
 }
 
+fn get_file_id(metadata: fs::Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
+}
+
 /// A data directory or a backup.
 pub struct OwnedDirectory {
     path: PathBuf,
@@ -115,19 +119,37 @@ impl OwnedDirectory {
         Ok(directory)
     }
 
-    /// Selects the first of `uids` that is not root.
+    /// Selects the first of `uids` that is not root. Fails if another user owns a part of the path, who could select
+    /// whose permissions the command gets.
     fn set_owner(&mut self, uids: impl IntoIterator<Item = u32>) -> anyhow::Result<()> {
-        if let Some((uid, resolved)) = uids.into_iter().find(|uid| *uid != 0).zip(self.resolved.as_ref()) {
-            let credentials = Credentials::look_up_user(uid, resolved.directory.metadata()?.gid());
-            self.owner = Some(
-                credentials.with_context(describe_failure("list the groups of the owner of", &self.path))?,
+        let Some((uid, resolved)) = uids.into_iter().find(|uid| *uid != 0).zip(self.resolved.as_ref()) else {
+            return Ok(());
+        };
+        if let Some(other_uid) = resolved.list_path_owners().find(|other_uid| ![0, uid].contains(other_uid)) {
+            bail!(
+                "the user {other_uid} can redirect {}, which belongs to the user {uid}: run as the user {uid}, or \
+                 give a path whose directories and links belong to that user or to root",
+                self.path.display()
             );
         }
-        Ok(())
+        let credentials = Credentials::look_up_user(uid, resolved.directory.metadata()?.gid());
+        self.owner =
+            Some(credentials.with_context(describe_failure("list the groups of the owner of", &self.path))?);
+        if !resolved.has_user_link() {
+            return Ok(());
+        }
+        // The descriptor's path would take the link's owner past a parent that is closed to it.
+        let expected_id = get_file_id(resolved.directory.metadata()?);
+        self.run_as_owner(|_| {
+            let metadata = fs::metadata(&self.path).with_context(describe_failure("examine", &self.path))?;
+            ensure!(get_file_id(metadata) == expected_id, "{} has been replaced", self.path.display());
+            Ok(())
+        })
     }
 
     /// Like [`Self::open`], for a command that copies no link and reads no path that a file names. A backup that root has written
-    /// into another user's directory is root's: that user can neither read its key, nor create such a file.
+    /// into another user's directory is root's: that user can neither read its key, nor create such a file. A user's link to it
+    /// gives only that user's permissions.
     pub fn open_backup(path: &Path) -> anyhow::Result<Self> {
         // Without this protection, the user can add a hard link to any file of root's.
         let has_protected_links =
@@ -139,6 +161,9 @@ impl OwnedDirectory {
                 && key.mode() & 0o077 == 0
         };
         let mut directory = Self::open(path)?;
+        if directory.resolved.as_ref().is_some_and(ResolvedPath::has_user_link) {
+            return Ok(directory);
+        }
         let owner = directory.owner.take();
         let key = directory.select_path().join(DEFAULT_KEY_FILE_NAME).symlink_metadata();
         Ok(Self { owner: owner.filter(|_| !key.is_ok_and(is_private_to_root)), ..directory })
@@ -162,6 +187,23 @@ impl OwnedDirectory {
             path.display()
         );
         Self::open(path)
+    }
+
+    /// Fails if the owner of `destination` could select this directory, and so get files that it cannot read.
+    pub fn check_destination(&self, destination: &Self) -> anyhow::Result<()> {
+        let (Some(resolved), None, Some(Credentials { uid, .. })) =
+            (&self.resolved, &self.owner, &destination.owner)
+        else {
+            return Ok(());
+        };
+        let mut uids = resolved.list_path_owners().chain([resolved.directory.metadata()?.uid()]);
+        ensure!(
+            !uids.any(|path_uid| path_uid == uid.as_raw()),
+            "the user {uid} can redirect {}, and would get root's files in {}: move the backup to a directory of root's",
+            self.path.display(),
+            destination.path.display()
+        );
+        Ok(())
     }
 
     /// Returns a path of the directory that only root and the owner can redirect, and that the process can follow now.
@@ -199,11 +241,10 @@ impl OwnedDirectory {
         let (Some(owner), Some(ResolvedPath { directory, .. })) = (&self.owner, &self.resolved) else {
             return false;
         };
-        let get_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
         let is_owned = |path: &Path| {
             path.symlink_metadata().is_ok_and(|entry| {
                 entry.uid() == owner.uid.as_raw() && !entry.is_file()
-                    || directory.metadata().map(get_id).ok() == Some(get_id(entry))
+                    || directory.metadata().map(get_file_id).ok() == Some(get_file_id(entry))
             })
         };
         let has_owned_target =

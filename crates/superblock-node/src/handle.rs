@@ -289,7 +289,7 @@ impl NodeHandle {
     }
 
     /// Makes the node unready and leaves hellos unanswered, so that new wallets ask another machine.
-    pub(crate) fn begin_termination(&self) {
+    pub fn begin_termination(&self) {
         self.0.is_terminating.store(true, Relaxed);
         self.set_draining(true);
     }

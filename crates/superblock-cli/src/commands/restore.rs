@@ -224,15 +224,15 @@ fn describe_key(arguments: &Arguments, directory: &Path, key_file: Option<&KeyFi
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitStatus> {
     let (start, Arguments { backup_directory, data_directory, key_file }) = (Instant::now(), &arguments);
     let describe_backup = || format!("cannot restore {}", backup_directory.display());
-    let backup = OwnedDirectory::open_backup(backup_directory)?
-        .run_as_owner(Backup::open)
-        .with_context(describe_backup)?;
+    let source = OwnedDirectory::open_backup(backup_directory)?;
+    let backup = source.run_as_owner(Backup::open).with_context(describe_backup)?;
     ensure!(
         data_directory.canonicalize().ok() != Some(backup_directory.canonicalize()?),
         "--backup-directory and --data-directory are both {}",
         data_directory.display()
     );
     let directory = OwnedDirectory::open_for_writing(data_directory)?;
+    source.check_destination(&directory)?;
     let missing_key = match key_file {
         Some(path) => directory.run_for_path(path, || load_missing_key(path, &backup))?,
         None => None,

@@ -42,6 +42,16 @@ impl ResolvedPath {
         Ok(Self { directory: openat(&resolved.directory, ".", flags, Mode::empty())?.into(), ..resolved })
     }
 
+    /// Returns whether a link on the path is not root's.
+    pub fn has_user_link(&self) -> bool {
+        self.link_uids.iter().any(|uid| *uid != 0)
+    }
+
+    /// Returns the owners of the links and of the parent directories on the path.
+    pub fn list_path_owners(&self) -> impl Iterator<Item = u32> {
+        self.link_uids.iter().chain(&self.writer_uids).copied().filter(|uid| *uid != OTHER_USERS)
+    }
+
     fn follow_path(&mut self, path: &Path) -> io::Result<()> {
         for name in path {
             let entry =

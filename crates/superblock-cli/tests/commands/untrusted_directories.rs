@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink},
+    os::unix::fs::{MetadataExt, PermissionsExt, chown, lchown, symlink},
     path::Path,
     process::{Command, Stdio},
 };
@@ -237,6 +237,61 @@ fn a_restore_below_a_parent_with_another_owner_and_group_follows_none_of_its_lin
         workspace
             .run_command(&format!("backup --data-directory {name} --output-directory copy-{expected_id}"), 0);
     }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn root_refuses_a_path_that_leads_from_one_owner_and_group_to_another() {
+    const OTHER_ID: u32 = SERVICE_ID + 1;
+    let workspace = create_workspace();
+    set_mode(&workspace.get_path(""), 0o755);
+    workspace.run_command(BACKUP_COMMAND, 0);
+    workspace.run_command("generate --blocks 10 --output-directory home/renamed", 0);
+    give_to_service_user(&workspace, "home/renamed");
+    give_to_service_user(&workspace, "data");
+    chown(workspace.get_path("home"), Some(OTHER_ID), None).unwrap();
+    for (name, target) in [("home/data", "../data"), ("link", "data")] {
+        symlink(target, workspace.get_path(name)).unwrap();
+        lchown(workspace.get_path(name), Some(OTHER_ID), None).unwrap();
+    }
+    let read_directories = || ["data", "home/renamed"].map(|name| read_tree(&workspace.get_path(name)));
+    let expected_files = read_directories();
+    for name in ["home/data", "link", "home/renamed"] {
+        for command in [
+            format!("backup --data-directory {name} --output-directory copy"),
+            format!("verify-store --data-directory {name}"),
+            format!("restore --backup-directory {name} --data-directory copy"),
+            format!("restore --backup-directory backup --data-directory {name}"),
+            format!("restore --backup-directory backup --data-directory {name}/new"),
+        ] {
+            workspace.assert_error(&command, &[&format!("the user {OTHER_ID} can redirect")]);
+        }
+    }
+    assert!(read_directories() == expected_files && !workspace.get_path("copy").exists());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_owner_and_group_of_a_data_directory_cannot_select_a_backup_of_root() {
+    let workspace = create_workspace();
+    set_mode(&workspace.get_path(""), 0o755);
+    fs::create_dir_all(workspace.get_path("home/data")).unwrap();
+    symlink("../secret/backup", workspace.get_path("home/link")).unwrap();
+    symlink("../secret/readable", workspace.get_path("home/readable")).unwrap();
+    workspace.run_command("generate --blocks 10 --output-directory secret/readable", 0);
+    give_to_service_user(&workspace, "home");
+    for name in ["secret/backup", "home/renamed"] {
+        workspace.run_command(&format!("backup --data-directory data --output-directory {name}"), 0);
+    }
+    let format_restore = |name: &str| format!("restore --backup-directory {name} --data-directory home/data");
+    for name in ["home/link", "home/readable"] {
+        workspace.assert_error(&format!("verify-store --data-directory {name}"), &["Permission denied"]);
+        workspace.assert_error(&format_restore(name), &["Permission denied"]);
+    }
+    workspace.assert_error(&format_restore("home/renamed"), &["can redirect home/renamed"]);
+    assert!(read_tree(&workspace.get_path("home/data")).is_empty());
+    symlink("secret/backup", workspace.get_path("backup")).unwrap();
+    workspace.run_command(&format_restore("backup"), 0);
 }
 
 #[test]

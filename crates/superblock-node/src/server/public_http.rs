@@ -157,8 +157,9 @@ async fn wait_until_unready(server: &Server) {
     let mut unready_count = 0;
     while unready_count < RELEASE_CHECK_COUNT {
         sleep(RELEASE_CHECK_INTERVAL).await;
-        let is_ready = describe_readiness(&server.node).0 == StatusCode::OK;
-        unready_count = if is_ready { 0 } else { unready_count + 1 };
+        // A terminating entry finishes its admitted syncs, and its exit closes the rest.
+        let is_serving = describe_readiness(&server.node).0 == StatusCode::OK || server.node.is_terminating();
+        unready_count = if is_serving { 0 } else { unready_count + 1 };
     }
 }
 

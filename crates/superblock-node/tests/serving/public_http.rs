@@ -176,6 +176,18 @@ async fn an_unready_machine_refuses_the_upgrade_and_closes_its_websockets() {
 }
 
 #[tokio::test]
+async fn a_terminating_machine_refuses_the_upgrade_and_serves_its_websockets() {
+    let (node, address) = start_node(ServerLimits { idle_timeout: 2 * TIMEOUT, ..create_limits() }, &[]);
+    let socket = open_websocket(address, "").await;
+    node.node.begin_termination();
+    let stream = TcpStream::connect(address).await.unwrap();
+    assert_eq!(fetch_refusal_status(stream).await, 503);
+    // An otherwise unready machine closes it after 1.5 s.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    check_proof_and_send(&node, socket, MAXIMUM_WEBSOCKET_MESSAGE_BYTES).await;
+}
+
+#[tokio::test]
 async fn excess_headers_large_or_text_messages_and_peers_end_a_connection() {
     let long_timeout = 2 * TIMEOUT;
     let limits =
