@@ -95,6 +95,6 @@ a p99 of 9.1 ms, but its benchmark could count two blocks in one sample.
 The first guess, a queue behind the burst's connects, was wrong: the lag was the same on 8 and on 20 cores. It was the 200 ms by which
 [an inbound peer's download waits](bugs/n7-repeated-downloads.md) for an outbound one, and meanwhile the node served a tip that it knew to be orphaned.
 
-- **A slower link in the scenario** passed, but changed a fault test's timing to meet its target. A reviewer rejected it.
+- **A slower link in the scenario** passed, but changed a fault test's timing to meet its target. A model that reviewed the change rejected it.
 - **No delay if the announced headers prove a reorg** was kept. The first node changed 5 to 20 ms after the injection, and the unchanged scenario passed 3 of 3 runs on 8 cores.
   The bodies of such a branch, which has at most 8 new blocks when it is announced, can now arrive twice.

@@ -302,7 +302,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [k17-false-retry-time](k17-false-retry-time.md) | K17: `retry_after_ms` was a hostile entry's 900 s |
 | [k18-honest-peers-get-long-marks](k18-honest-peers-get-long-marks.md) | K18: honest peers get marks of 10 minutes |
 | [k20-names-deadlock-joint-start](k20-names-deadlock-joint-start.md) | K20: over 32 health-gated names deadlocked a joint start |
-| [k24-fork-fills-disk](k24-fork-fills-disk.md) | K24: a heavier fork that did not fit stopped the node |
+| [k24-fork-fills-disk](k24-fork-fills-disk.md) | K24: a heavier fork that did not fit stopped the node (partly fixed) |
 | [k25-monitors-as-a-trusted-majority](k25-monitors-as-a-trusted-majority.md) | K25: what control of the monitors gives |
 | [k26-evasions-of-marks](k26-evasions-of-marks.md) | K26: further evasions of marks |
 | [k27-any-certificate](k27-any-certificate.md) | K27: `wss://` accepts any certificate, and the manual did not say so |

@@ -1,4 +1,4 @@
-# K24: a heavier fork that did not fit stopped the node
+# K24: a heavier fork that did not fit stopped the node (partly fixed)
 
 Found by a model that read the journal and wrote none of the node.
 

@@ -10,7 +10,7 @@ Found by a model that tested the node's storage and wrote none of it. Both are g
 **Found in the fix**, by a model that tested it and wrote none of it. Beyond 16 MiB, 576 of 1,600 orphaned transactions were evicted (`full_disk_evicts_orphans`).
 The node now also checks the free space for their overflow files. Another writer can still take it; those evictions are logged and counted.
 
-A third tester lost 448 of 1,600 without another writer (`commit_takes_overflow_space`). The commit itself wrote up to 64 MiB of the branch's buffered transactions after the check.
+A third model lost 448 of 1,600 without another writer (`commit_takes_overflow_space`). The commit itself wrote up to 64 MiB of the branch's buffered transactions after the check.
 The branch is now written first, and the check leaves 8 MiB for the commit and the space of running merges.
 
 **Tests.** `a_reorg_does_not_take_the_disk_space_of_its_orphaned_transactions`, `reorg_needs_free_space_for_its_overflow_files`, `reorg_without_space_for_its_orphaned_transactions_loses_none`, `failed_reorg_loses_no_transaction_whichever_chain_the_next_start_finds`.

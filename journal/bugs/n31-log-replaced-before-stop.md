@@ -19,7 +19,7 @@ Found by the second of those models.
 **Symptom.** The node could not write the log again, and restarted without 61 saved blocks. Case: `file_lost_before_stop`.
 
 **Fix.** Before each commit, the store preallocates the space of a new log in a file without a name, which no copy can replace. That file becomes the new log.
-Another tester removed the log twice, and the second reserve did not fit (`log_removed_twice_on_full_disk`). A new log now frees its excess space: `restored_log_keeps_no_excess_space`.
+Another model removed the log twice, and the second reserve did not fit (`log_removed_twice_on_full_disk`). A new log now frees its excess space: `restored_log_keeps_no_excess_space`.
 
 **Test.** `a_log_that_is_replaced_on_a_full_disk_loses_no_block`, which needs user namespaces.
 

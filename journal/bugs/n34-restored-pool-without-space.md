@@ -12,4 +12,4 @@ Found by a model that tested the operator's tools and wrote none of them.
 
 **Limit.** A node that starts without that much free space still refuses transactions, and stops at a reorg that orphans one. It keeps the saved file.
 
-A tester showed that the reservation can take the space for blocks. A miner with 4.8 MB queued and 9 MB free exits at each start, where it ran before. Nothing is lost.
+A model showed that the reservation can take the space for blocks. A miner with 4.8 MB queued and 9 MB free exits at each start, where it ran before. Nothing is lost.

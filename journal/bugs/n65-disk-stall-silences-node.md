@@ -18,7 +18,7 @@ only memory. Admitted jobs go to the disk threads. While the disk is slow, a new
 | The task on the node's runtime | Built first. A model that tested it and wrote none of it put the event log on the stalled disk. Its write blocked that runtime after 5 s, and the fork won in 18 of 18 syncs. |
 | One more thread in the server's runtime | The runtime would wake it for ordinary work on a one-core node, and it need not take over the polling. |
 
-The same tester found that the node read a block while it held the lock of its known tips, which each claim takes. That read now precedes the lock. With evicted mappings, a claim also read the tip's record to add the caches to its prover, so
+The same model found that the node read a block while it held the lock of its known tips, which each claim takes. That read now precedes the lock. With evicted mappings, a claim also read the tip's record to add the caches to its prover, so
 during a stall it uses the plain one. And a stalled entry that answered hellos held wallets for 4.3 s instead of 0.4, so the standby ignores hellos.
 
 **Result.** With the frozen disk, 6 of 6 syncs verify the honest tip. With stalled reads, 6 of 6 refuse, because the honest peer claims its tip and cannot prove it.

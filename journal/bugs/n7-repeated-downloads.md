@@ -12,7 +12,7 @@ to another peer after at most 2 s. A response had 10 s to arrive whole, and a di
 - An attempt waits while an earlier download is making progress on its peer's chain, and that peer serves it.
 - A request is repeated freely only while nothing arrives. [peer-protocol.md](../../docs/peer-protocol.md#downloads) has the rules.
 - Each fragment restarts a timeout. A download outlasts its leader's connection, and the rotation spares a leader.
-- Header requests start with one in flight, and then fill about 2 s of the link. A download is not stalled for 12 s while bytes arrive. A tester had found that
+- Header requests start with one in flight, and then fill about 2 s of the link. A download is not stalled for 12 s while bytes arrive. A model had found that
   12 batches in flight still took 3 to 5 times the bytes at 300 kbit/s. Test: `headers_cross_a_very_slow_link_once`.
 - If the stored chain overtakes a fork during its download, the staged blocks are continued to the leader's newer tip, once its headers show more work again.
   Another model had found that a mining node discarded such a fork each time, and had not converged after four downloads. Test: `fork_crosses_the_link_once_although_both_chains_grow_during_its_download`.

@@ -10,7 +10,7 @@ Found by a model that tested the node and wrote none of it.
 advertised one, or one that returned the process's random marker. Such a seed is dialed again every 30 s, because a name or a load balancer can lead
 to several machines. A node that has other seeds is unchanged: it already needs a peer's confirmation.
 
-A tester then found two gaps. Two replicas that were connected never dialed their primary again, because a key had one outbound connection. Now each address with the node's key
+A model then found two gaps. Two replicas that were connected never dialed their primary again, because a key had one outbound connection. Now each address with the node's key
 has its own, and a name is dialed again at each rotation. A name with the node's and the primary's address counted as the node itself after one failed dial. Now only
 addresses of the other IP version may fail, and only until a replica has answered. Test: `replica_follows_a_primary_beside_a_stale_replica`.
 

@@ -13,7 +13,7 @@ A load balancer that always selects the dialing machine looks exactly like a sin
 With anycast or direct server return, each replica even listens on the shared address. The kernel delivers each dial locally, and no replica can dial in, so the node has exactly the inputs of a single node.
 A seed now counts as the node itself only with `no_replicas`, or if it is a loopback socket on which the node listens.
 
-**Failed attempts.** To spare single nodes that setting, earlier fixes accepted an address that `bind` accepts, and then one on a link's own interface. Testers defeated them with `ip_nonlocal_bind`, with a link that had no address yet
+**Failed attempts.** To spare single nodes that setting, earlier fixes accepted an address that `bind` accepts, and then one on a link's own interface. Models that tested them defeated them with `ip_nonlocal_bind`, with a link that had no address yet
 (`anycast_replica_starts_before_link`) or did not exist yet, and with the shared address on the link itself.
 
 **Tests.** `an_own_seed_needs_no_replicas_unless_it_has_a_loopback_address` covers the last three. It replaces an expected failure that used a loopback address, which no machines can share.

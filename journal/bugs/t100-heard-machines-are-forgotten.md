@@ -19,6 +19,6 @@ Keeping the address was rejected: a proxy resolves names itself, so the client m
 **Cost.** A restart whose inherited tip is not among the winner's last k blocks asks all machines of that key. Without UDP and monitors, a new list costs a claim from each peer that named its version.
 
 **Limits.** A suspension during the list's update loses the answers of that update. A lookup keeps 8 addresses of a name, so the heard machine of a longer one can be missing:
-another tester saw 2 lighter tips in 25 syncs with 12 addresses. Keeping its address, as a ticket does, is untried.
+another model saw 2 lighter tips in 25 syncs with 12 addresses. Keeping its address, as a ticket does, is untried.
 
 **Tests.** `heavier_replica_is_asked_again_after_a_restart`, `heavier_peer_that_has_named_its_list_version_is_not_forgotten`.

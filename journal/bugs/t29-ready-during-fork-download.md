@@ -8,7 +8,7 @@ Found by a model that tested the wallet and wrote none of it.
 
 **Fix.** From the first full batch on, each validated batch of a seed renews its claim for 12 s. None of the 20 syncs adopts the fork now.
 
-That did not fix a second tester's case: two restarted nodes shared 300 kbit/s, and confirmed each other on a lighter fork for 66 s.
+That did not fix a second model's case: two restarted nodes shared 300 kbit/s, and confirmed each other on a lighter fork for 66 s.
 So the discovery of a deep fork point, which precedes the first batch, renews the claim once too. The case then passed, but one node still ignored the claims for 27 s.
 So unready peers also confirm nothing for 60 s while most connected seeds are ready and claim more work.
 
@@ -48,7 +48,7 @@ A model that tested this fix and wrote none of it found three gaps.
 
 Tests: `blocks_from_most_seeds_count_although_the_tip_passes_the_proven_work_or_the_download_restarts`, `fault_renews_no_fork_grace`.
 
-Two later gaps were found by another tester, and by a model that read the fix.
+Two later gaps were found by another model, and by a model that read the fix.
 
 | symptom | cause | fix |
 |---|---|---|

@@ -11,4 +11,4 @@ Found by a model that tested the wallet and wrote none of it.
 **Tests.** `call_does_not_wait_for_a_lookup_from_before_a_network_change`, `invalidated_lookups_are_shared_only_at_the_limit_per_name`.
 
 **Cost.** A hanging name can hold 8 threads instead of one. At that limit, callers share the newest lookup as before. A needless notification repeats a slow lookup from its start.
-A tester's calls refused with lookups of 5 s and a notification every 4 s. That has no test.
+A model's calls refused with lookups of 5 s and a notification every 4 s. That has no test.
