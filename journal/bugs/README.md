@@ -136,7 +136,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w66-notices-lost-by-kill-or-eviction](w66-notices-lost-by-kill-or-eviction.md) | W66, K10: a kill or an eviction loses a notice |
 | [w67-repeated-payment](w67-repeated-payment.md) | W67: one hostile peer lowered the count of a repeated payment |
 | [w68-false-not-found](w68-false-not-found.md) | W68: five denials gave `not_found` while three peers had not answered |
-| [w71-entry-only-firewall](w71-entry-only-firewall.md) | W71: a wallet that reached only an entry's host refused |
+| [w71-entry-only-firewall](w71-entry-only-firewall.md) | W71 (open), W105: a wallet that reaches only an entry's host refuses, and a fix of that hid a heavier machine |
 | [w72-old-list-removes-entries](w72-old-list-removes-entries.md) | W72: a list of 0.4.0 removed a wallet's entries |
 | [w73-websocket-wallet-misses-list](w73-websocket-wallet-misses-list.md) | W73: a WebSocket wallet got a new list late or never |
 | [w74-filtering-proxy-taken-for-portal](w74-filtering-proxy-taken-for-portal.md) | W74: a filtering proxy was taken for a captive portal |

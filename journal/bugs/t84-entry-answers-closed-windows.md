@@ -10,4 +10,4 @@ Found by a model that tested the load rules on real processes and wrote none of 
 
 **Test.** `an_outage_of_every_path_but_that_to_the_entry_closes_no_window`.
 
-**Cost.** After a crash, the held syncs send their control requests to the other peers. A wallet that reaches only an entry's host waits 13 s for a peer with two machines: [W71](w71-entry-only-firewall.md).
+**Cost.** After a crash, the held syncs send their control requests to the other peers. A wallet that reaches only an entry's host still refuses for a peer with two machines: [W71](w71-entry-only-firewall.md).

@@ -1,12 +1,14 @@
-# W71: a wallet that reached only an entry's host refused
+# W71, W105: a wallet that reaches only an entry's host refuses
 
-Found by a model that tested the wallet and wrote none of it.
+Both were found by models that tested the wallet and wrote none of it. W71 is open.
 
-**Symptom.** Behind a firewall that passed UDP and TCP to the entry alone, each sync that drew a peer with two machines refused.
+**Symptom.** Behind a firewall that passes UDP and TCP to the entry alone, each sync that draws a peer with two machines refuses (W71).
 
-**Cause.** Each machine needs a window, which only the peers' answers to control requests close. The floor replaced it only while no node at all had answered directly.
+**Cause.** Each machine needs a window, which only the peers' answers to control requests close. The floor replaces it only while no node at all has answered directly.
 
-**Fix.** It also does so if only the peers are silent, with two further conditions: that peer's claim has been relayed, and 11 to 13 s have passed.
-Without the first, an entry could hide a peer during an outage, as in [T84](t84-entry-answers-closed-windows.md). No wallet can tell this firewall from an outage, so the second leaves slack. Such a sync takes about 13 s, and one with an unmarked dead peer still refuses.
+**A fix that was reverted.** The floor also replaced the window if that peer's claim had been relayed, and no peer had answered directly for 11 to 13 s.
+An outage of the phone meets both conditions. With one of 16 s, 7 of 68 syncs verified the lighter side of a partition while they were offline, although a machine of a drawn peer was heavier (W105). Without that rule, none of 71 did.
 
-**Test.** `a_sync_that_reaches_only_a_direct_entry_adopts_despite_a_peer_with_two_machines`, and for the slack `an_outage_of_the_paths_to_the_peers_hides_no_heavier_machine_behind_a_relayed_one`.
+Counting that time only between the entry's answers would exclude this outage. It was not built: an outage of the paths to the peers, or a hostile entry that knows of one, would still hide the machine, as in [T84](t84-entry-answers-closed-windows.md).
+
+**Test.** `an_outage_after_the_relayed_claims_hides_no_heavier_machine` for W105. The expected failures of W71 are `a_sync_that_reaches_only_a_direct_entry_adopts_despite_a_peer_with_two_machines` and `cases/run EXECUTABLE W71`.

@@ -89,8 +89,6 @@ pub struct Verifier {
     query_nonces: Vec<RequestNonce>,
     /// Whether an attested sync has heard its peers only through WebSocket entries.
     lacks_path: bool,
-    /// The link time since which it has heard them only through relays of any kind.
-    relayed_since: Option<Duration>,
     defers_datagrams: bool,
     overload_deadline: Duration,
     are_advisory_deadlines_paused: bool,
@@ -118,7 +116,6 @@ impl Verifier {
             attestation_nonces: Vec::new(),
             query_nonces: Vec::new(),
             lacks_path: false,
-            relayed_since: None,
             defers_datagrams: false,
             overload_deadline: Duration::ZERO,
             are_advisory_deadlines_paused: false,
@@ -831,27 +828,18 @@ impl Verifier {
         self.stall_claims();
     }
 
-    /// While no peer answers directly, the client may have no path to any. No window closes then, so after its time the floor
-    /// replaces it. Once another node has answered directly, an outage is as likely as a firewall. That then holds only for
-    /// the machines of a peer whose claim has been relayed, and only after the time that an overloaded machine gets.
+    /// While only WebSocket entries answer, the client may have no path to any peer. No window closes then, so after its time the floor replaces it.
     fn mark_unreachable_machines(&mut self) {
-        let now = self.timeouts.clock().now();
-        let is_relayed = self.evidence.is_attested() && self.has_answer() && !self.timeouts.has_peer_answer();
-        let lacks_path = is_relayed && !self.timeouts.has_direct_answer();
-        let has_found_peer = self.relayed_since.take_if(|_| !is_relayed).is_some();
-        if (std::mem::replace(&mut self.lacks_path, lacks_path) && !lacks_path) || has_found_peer {
+        let lacks_path =
+            self.evidence.is_attested() && self.has_answer() && !self.timeouts.has_direct_answer();
+        if std::mem::replace(&mut self.lacks_path, lacks_path) && !lacks_path {
             self.evidence.peers.iter_mut().for_each(|peer| peer.addressless_replicas.clear());
         }
-        let lacks_peers =
-            is_relayed && now >= self.relayed_since.get_or_insert(now).saturating_add(self.overload_deadline);
         for (id, RequestState { endpoint, .. }) in
-            self.requests.iter().filter(|(_, request)| is_relayed && request.ends_window)
+            self.requests.iter().filter(|(_, request)| lacks_path && request.ends_window)
         {
-            let peer = &mut self.evidence.peers[endpoint.peer];
-            if (lacks_path || (lacks_peers && peer.has_answered()))
-                && self.timeouts.has_completed_attempt(*id)
-            {
-                peer.addressless_replicas.insert(endpoint.replica);
+            if self.timeouts.has_completed_attempt(*id) {
+                self.evidence.peers[endpoint.peer].addressless_replicas.insert(endpoint.replica);
             }
         }
     }

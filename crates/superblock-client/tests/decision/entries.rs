@@ -1,6 +1,9 @@
 //! Listed entries, honest and hostile, with direct and with WebSocket addresses.
 
-use std::time::Duration;
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    time::Duration,
+};
 
 use strum::VariantArray;
 use superblock_client_core::sync::{Transport, WebSocketUse};
@@ -258,6 +261,7 @@ fn block_client(peer: SimulatedPeer, end: Duration) -> SimulatedPeer {
 }
 
 #[test]
+#[should_panic(expected = "W71")]
 fn a_sync_that_reaches_only_a_direct_entry_adopts_despite_a_peer_with_two_machines() {
     let mut peers = vec![block_client(SimulatedPeer::from_prover(&HONEST), FOREVER); LIST_LENGTH];
     peers[0].replicas = vec![peers[1].clone()];
@@ -277,6 +281,40 @@ fn an_outage_of_the_paths_to_the_peers_hides_no_heavier_machine_behind_a_relayed
         set_up_syncs(peers, &list_peers(&LIGHTER, 1)).into_iter().filter(|own| own.monitors.is_empty())
     {
         assert_adopts_honest_tip(&SyncSetup { stored: None, ..setup.with_monitors(&LIGHTER) }.run_sync());
+    }
+}
+
+/// The phone is offline for 16 s. One machine of a drawn peer is on the heavier side, and relays hear only the other.
+#[test]
+fn an_outage_after_the_relayed_claims_hides_no_heavier_machine() {
+    for start in (100..600).step_by(25).map(to_duration) {
+        let outage = start..start + to_duration(16_000);
+        let [lighter, heavier] = [&LIGHTER, &HONEST]
+            .map(|prover| SimulatedPeer::from_prover(prover).add_partition(outage.clone()));
+        let mut peers = vec![lighter.clone(); 8];
+        peers[0].replicas = vec![SimulatedPeer { side: 1, ..heavier }];
+        let mut setup = SyncSetup::new(&HONEST, peers).with_monitors(&LIGHTER);
+        setup.monitors.iter_mut().for_each(|monitor| monitor.node = lighter.clone());
+        setup.entries.push(lighter);
+        let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+        assert_ne!(result, Ok(LIGHTER.tip()), "W105: outage {outage:?}");
+    }
+}
+
+/// The link returns 19 s before the timeout.
+#[test]
+#[should_panic(expected = "W108")]
+fn a_sync_resumes_after_an_outage_that_follows_its_first_hello() {
+    for start in (60..300).step_by(40).map(to_duration) {
+        let node = SimulatedPeer::from_prover(&HONEST).add_partition(start..start + to_duration(16_000));
+        let setups = set_up_syncs(vec![node.clone(); 8], std::slice::from_ref(&node));
+        for mut setup in setups.into_iter().filter(|own| !own.monitors.is_empty()) {
+            setup.monitors.iter_mut().for_each(|monitor| monitor.node = node.clone());
+            setup.options.deadline = to_duration(35_000);
+            // The simulator itself panics if a sync has long been idle at its deadline.
+            let result = catch_unwind(AssertUnwindSafe(|| setup.run_sync().outcome.result.is_ok()));
+            assert!(result.unwrap_or(false), "W108: seed {}, outage from {start:?}", setup.seed);
+        }
     }
 }
 

@@ -189,8 +189,6 @@ pub struct Timeouts {
     transmission_count: u64,
     /// By carrier, whether any node has answered.
     has_answers: [bool; 2],
-    /// Whether a listed peer was among them.
-    has_peer_answer: bool,
     has_had_outage: bool,
     /// Whether the monitors' floor protects the sync against an unheard peer.
     has_floor: bool,
@@ -311,11 +309,6 @@ impl Timeouts {
         self.has_answers.contains(&true)
     }
 
-    /// Returns whether any listed peer has.
-    pub(crate) fn has_peer_answer(&self) -> bool {
-        self.has_peer_answer
-    }
-
     /// Returns whether the full attempt at `id` has lasted its time, whether or not control requests were answered.
     pub(crate) fn has_completed_attempt(&self, id: RequestId) -> bool {
         self.estimate_expiry(id)
@@ -337,7 +330,6 @@ impl Timeouts {
             return Vec::new();
         }
         self.machines.entry(endpoint).or_default().has_replied = true;
-        self.has_peer_answer = true;
         if self.awaits_overloaded_machines && !self.has_floor && stamp.may_follow_flood(&self.clock) {
             return Vec::new();
         }
