@@ -164,6 +164,10 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w101-websocket-wallet-verifies-lighter-side](w101-websocket-wallet-verifies-lighter-side.md) | W101, W104: a WebSocket hid the heavier side of a partition |
 | [w102-confirm-panics-at-leading-entry](w102-confirm-panics-at-leading-entry.md) | W102: a confirmation panicked if the entry led the peers |
 | [w103-list-locks-out-websocket-wallets](w103-list-locks-out-websocket-wallets.md) | W103: one list with a wrong WebSocket entry locked browsers out |
+| [w106-websocket-late-during-upgrade](w106-websocket-late-during-upgrade.md) | W106: a distant WebSocket entry was late during its upgrade |
+| [w107-websocket-wins-after-outage](w107-websocket-wins-after-outage.md) | W107, W110: after an outage, a WebSocket entry replaced reachable peers |
+| [w108-idle-after-outage](w108-idle-after-outage.md) | W108 (open): a sync sends nothing after an outage that follows its first reply |
+| [w109-lookup-after-restart](w109-lookup-after-restart.md) | W109: a heard entry was late during its lookup after a restart |
 | [w120-large-state-in-chromium](w120-large-state-in-chromium.md) | W120: in Chromium, a state of over 64 KiB was unreadable |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |

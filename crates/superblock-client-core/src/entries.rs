@@ -17,7 +17,9 @@ use superblock_wire::{
 };
 
 pub use self::fallback::WebSocketUse;
-pub(crate) use self::fallback::{Fallback, WEBSOCKET_MACHINE_LIMIT, compute_fallback_delay};
+pub(crate) use self::fallback::{
+    Fallback, WEBSOCKET_MACHINE_LIMIT, compute_fallback_delay, list_connecting_machines,
+};
 use crate::{
     candidates::CandidateList,
     entry_order::EntryOrder,

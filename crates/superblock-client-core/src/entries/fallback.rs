@@ -170,6 +170,9 @@ impl EntrySearch {
     }
 
     /// Sends the hello that is due, and the first one no sooner than `first_time`.
+    ///
+    /// A hello over TCP precedes it. After an outage, the earlier connects wait for the kernel's backoff, so a new WebSocket
+    /// would otherwise answer first although the peers are reachable.
     pub(crate) fn send_websocket_hello(
         &mut self,
         requester: &mut impl Requester,
@@ -197,8 +200,10 @@ impl EntrySearch {
         if !scheduler.is_due(protocol.timeouts_mut(), time) {
             return;
         }
-        if fallback.hello_ids.len() > WEBSOCKET_MACHINE_LIMIT {
-            table.cancel(protocol, fallback.hello_ids.remove(0));
+        // A hello over TCP ends with the one by WebSocket that follows it.
+        let group_size = 1 + usize::from(fallback.usage != WebSocketUse::Exclusive);
+        if fallback.hello_ids.len() > group_size * WEBSOCKET_MACHINE_LIMIT {
+            fallback.hello_ids.drain(..group_size).for_each(|id| table.cancel(protocol, id));
         }
         let mut endpoints = vec![fallback.machines.remove(index)];
         fallback.machines.push(endpoints[0]);
@@ -213,6 +218,13 @@ impl EntrySearch {
             let peers =
                 self.list_candidates(self.fallback.peer_hello_count, |peer| !endpoints.contains(&peer));
             endpoints = [peers, endpoints].concat();
+        } else if table.list_answering_machines().next().is_none() {
+            endpoints = [self.list_candidates(1, |_| true), endpoints].concat();
+        }
+        if endpoints.len() == 1 && ready_count == 0 {
+            let machine =
+                list_connecting_machines(table).max_by_key(|own| table.get_machine(*own).answered_at);
+            endpoints = machine.into_iter().chain(endpoints).collect();
         }
         for endpoint in endpoints {
             let hello = PlainRequest::Hello { wait_limit: None, witnesses: Default::default() };
@@ -227,6 +239,14 @@ impl EntrySearch {
         let (table, protocol) = requester.split_mut();
         self.fallback.hello_ids.drain(..).for_each(|id| table.cancel(protocol, id));
     }
+}
+
+/// Returns the machines, other than WebSocket entries, to which a connect is pending.
+pub(crate) fn list_connecting_machines(table: &RequestTable) -> impl Iterator<Item = Endpoint> {
+    let entries = table.entries().values().filter(|entry| !table.is_websocket(entry.endpoint));
+    entries
+        .filter(|entry| entry.get_stream_activity().is_some_and(|(_, is_connected)| !is_connected))
+        .map(|entry| entry.endpoint)
 }
 
 fn is_ready(table: &RequestTable, endpoint: Endpoint) -> bool {

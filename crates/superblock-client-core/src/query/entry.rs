@@ -11,7 +11,10 @@ use super::{
     protocol::RoundRequests,
 };
 use crate::{
-    entries::{Admission, EntrySearch, Fallback, WEBSOCKET_MACHINE_LIMIT, compute_fallback_delay},
+    entries::{
+        Admission, EntrySearch, Fallback, WEBSOCKET_MACHINE_LIMIT, compute_fallback_delay,
+        list_connecting_machines,
+    },
     requests::BUSY_DELAY,
     sync::{CandidateList, Endpoint, Transport, WebSocketUse},
 };
@@ -77,6 +80,14 @@ impl EntryStep {
     /// Sends the hellos by WebSocket that the silence of the handler's connections calls for. Returns the machines that
     /// replace the peers, once one of them has answered.
     pub(super) fn seek_fallback(&mut self, exchanges: &mut Exchanges) -> Vec<Endpoint> {
+        let RoundRequests { table, protocol } = &mut exchanges.requests;
+        // A later connection has answered a hello, so an outage has ended. New connects need not wait for the kernel's backoff.
+        if !exchanges.has_reply && list_connecting_machines(table).any(|own| table.has_idle_connection(own)) {
+            exchanges.has_reply = true;
+            for id in Vec::from_iter(table.entries().keys().copied()) {
+                table.abandon_connect(&mut protocol.timeouts, id);
+            }
+        }
         let (table, now) = (&exchanges.requests.table, exchanges.get_time());
         let attempt_times = table.entries().values().filter_map(|entry| entry.first_attempt_at);
         self.connect_time = self.connect_time.or(attempt_times.min());

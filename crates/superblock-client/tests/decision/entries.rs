@@ -301,20 +301,24 @@ fn an_outage_after_the_relayed_claims_hides_no_heavier_machine() {
     }
 }
 
-/// The link returns 19 s before the timeout.
+/// The reply to the hello arrives without its attestations, and the link returns 19 s before the timeout.
 #[test]
 #[should_panic(expected = "W108")]
 fn a_sync_resumes_after_an_outage_that_follows_its_first_hello() {
-    for start in (60..300).step_by(40).map(to_duration) {
-        let node = SimulatedPeer::from_prover(&HONEST).add_partition(start..start + to_duration(16_000));
-        let setups = set_up_syncs(vec![node.clone(); 8], std::slice::from_ref(&node));
-        for mut setup in setups.into_iter().filter(|own| !own.monitors.is_empty()) {
-            setup.monitors.iter_mut().for_each(|monitor| monitor.node = node.clone());
-            setup.options.deadline = to_duration(35_000);
-            // The simulator itself panics if a sync has long been idle at its deadline.
-            let result = catch_unwind(AssertUnwindSafe(|| setup.run_sync().outcome.result.is_ok()));
-            assert!(result.unwrap_or(false), "W108: seed {}, outage from {start:?}", setup.seed);
-        }
+    let outage = to_duration(60)..to_duration(16_000);
+    let node = SimulatedPeer::from_prover(&HONEST).add_partition(outage.clone());
+    let entry = node.clone().alter_datagrams(move |context, _, mut actions| {
+        actions.truncate(if context.now < outage.end { 1 } else { usize::MAX });
+        actions
+    });
+    for seed in 0..40 {
+        let mut setup = SyncSetup::new(&HONEST, vec![node.clone(); 8]).with_monitors(&HONEST);
+        setup.monitors.iter_mut().for_each(|monitor| monitor.node = node.clone());
+        (setup.seed, setup.entries, setup.options.deadline) =
+            (seed, vec![entry.clone()], to_duration(35_000));
+        // The simulator itself panics if a sync has long been idle at its deadline.
+        let result = catch_unwind(AssertUnwindSafe(|| setup.run_sync().outcome.result.is_ok()));
+        assert!(result.unwrap_or(false), "W108: seed {seed}");
     }
 }
 

@@ -237,6 +237,37 @@ async fn send_leaves_a_faulty_entry() {
     .await;
 }
 
+/// Datagrams pass. A connect during the outage is repeated as by the kernel, and the upgrade to a WebSocket takes a round trip.
+#[tokio::test(start_paused = true)]
+async fn send_reaches_the_peers_after_an_outage_of_tcp() {
+    for outage_duration in (500..4000).step_by(250).map(Duration::from_millis) {
+        let layout = Layout { path: Path::UdpAndWebSocket, monitor_count: 3, shares_key: false };
+        let network = EntryNetwork::new(layout).network;
+        let mut options = network.build_options();
+        let (dialer, end_time) =
+            (options.environment.dialer.take().unwrap(), Instant::now() + outage_duration);
+        options.environment.dialer = Some(Arc::new(move |address| {
+            let is_entry = ENTRY_INDEXES.iter().any(|index| index + 1 == usize::from(address.port));
+            let connect = dialer(address);
+            Box::pin(async move {
+                let mut timeout = Duration::from_secs(1);
+                while Instant::now() < end_time {
+                    sleep(timeout).await;
+                    timeout *= 2;
+                }
+                sleep(Duration::from_millis(100) * u32::from(is_entry)).await;
+                let stream = connect.await?;
+                Ok(if is_entry { serve_websocket(stream) } else { stream })
+            })
+        }));
+        let report = network.open_with_options(options).send(b"payment", TIMEOUT).await.unwrap();
+        assert!(
+            2 * report.accepted_peer_count > PEER_COUNT,
+            "W110: outage_duration {outage_duration:?}: {report:?}"
+        );
+    }
+}
+
 /// Every machine is asked about the second payment, which is not mined.
 #[tokio::test(start_paused = true)]
 async fn confirmation_leaves_a_faulty_entry() {

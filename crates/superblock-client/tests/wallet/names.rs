@@ -6,13 +6,14 @@ use std::{
     net::Ipv4Addr,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
         mpsc,
     },
     time::Duration,
 };
 
 use superblock_client::{Client, ClientOptions, Environment, PartialLookup, dial_tcp};
+use superblock_wire::{EntryAddress, datagram::DatagramRequest};
 
 use crate::{
     sockets::{bind_sockets, build_socket_options, listen_as},
@@ -202,6 +203,43 @@ async fn time_of_a_lookup_does_not_count_against_its_peer() {
         let datagram_count = network.peers[0].datagrams.lock().unwrap().len();
         assert_eq!(height, TIP_HEIGHT, "delay_seconds {delay_seconds}, datagram_count {datagram_count}");
     }
+}
+
+/// The sync restarts once the entry has answered, and the next lookup of its name takes 2.5 s.
+#[tokio::test]
+async fn slow_lookup_after_a_restart_hides_no_heavier_entry() {
+    let mut network = TestNetwork::new(9);
+    network.set_prover(&build_prover(build_branch("fork", TIP_HEIGHT - 600, TIP_HEIGHT - 500)));
+    network.peers[8].set_prover(&build_main_prover(TIP_HEIGHT));
+    for index in 0..9 {
+        let host = if index == 8 { "entry.test" } else { "127.0.0.1" };
+        listen_as(&mut network, index, bind_sockets("127.0.0.1").await.unwrap(), host);
+    }
+    let file = &mut network.network_file;
+    file.roles.entries = vec![EntryAddress { node: file.peers.remove(8), websocket: None }];
+    // On a busy host, a sync can end without an answer of the entry.
+    for _ in 0..20 {
+        let (mut options, has_restarted) =
+            (build_socket_options(&network, None).0, Arc::new(AtomicBool::new(false)));
+        let is_slow = has_restarted.clone();
+        options.environment.resolver = Arc::new(move |_| {
+            std::thread::sleep(Duration::from_millis(2500) * u32::from(is_slow.load(Ordering::Relaxed)));
+            Ok(vec![Ipv4Addr::LOCALHOST.into()])
+        });
+        let client = Arc::new(network.open_with_options(options));
+        let (shared_client, shared_flag) = (Arc::downgrade(&client), has_restarted.clone());
+        network.peers[8].set_datagram_filter(move |request, reply| {
+            if matches!(request, DatagramRequest::Data { .. }) && !shared_flag.swap(true, Ordering::Relaxed) {
+                shared_client.upgrade()?.notify_network_change();
+            }
+            Some(reply)
+        });
+        let height = expect_verified(&client).await.tip.height;
+        if has_restarted.load(Ordering::Relaxed) {
+            return assert_eq!(height, TIP_HEIGHT, "W109");
+        }
+    }
+    panic!("no sync has asked the entry for data");
 }
 
 /// Each of two silent name servers takes 5 s.

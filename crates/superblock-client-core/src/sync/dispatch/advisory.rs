@@ -37,6 +37,8 @@ const LOADED_FLIGHT_LIMIT: u32 = 2;
 /// The time for TCP's retransmissions of one segment: two or three for a marked machine, and three for any other.
 const MARKED_RETRANSMISSION_DURATION: Duration = Duration::from_millis(1500);
 const RETRANSMISSION_DURATION: Duration = Duration::from_millis(2100);
+/// The further timeouts of a request that opens a WebSocket. TCP, TLS and the upgrade take up to four round trips, which can be longer than the nearest machine's.
+const WEBSOCKET_SETUP_TIMEOUT_COUNT: u32 = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct AdvisoryRequests {
@@ -316,13 +318,20 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
     let (endpoint, machine) = (entry.endpoint, state.table.get_machine(entry.endpoint));
     // The rest of a partial answer takes another round trip, and so does the first answer after a connect.
     let is_connected = entry.get_stream_activity().is_some_and(|(_, is_connected)| is_connected);
+    let has_local_delay = state.get_machine(endpoint).has_local_delay && machine.answered_at.is_none();
+    let gap = plan.advisory.gaps.iter().find_map(|(other, gap)| (*other == endpoint).then_some(*gap));
+    // A round about a heavier tip already has the time for TCP's retransmissions.
+    let needs_setup_time = state.table.is_websocket(endpoint)
+        && !matches!(gap, Some(AdvisoryGap::Heavier(_)))
+        && !is_connected
+        && (entry.has_connection() || !state.table.has_idle_connection(endpoint));
     let timeout_count =
         u32::from(entry.progress_at.is_some() || (is_connected && machine.answered_at.is_none()))
-            .max(2 * u32::from(state.get_machine(endpoint).has_local_delay && machine.answered_at.is_none()));
+            .max(2 * u32::from(has_local_delay))
+            + WEBSOCKET_SETUP_TIMEOUT_COUNT * u32::from(needs_setup_time);
     let half_timeout_count = (2 * timeout_count).max(u32::from(is_connected && machine.has_datagram_answer));
     let has_queued = state.table.machines().values().any(|other| other.wait_count > 0);
     let is_claim = matches!(state.get_request(id), Some((_, Purpose::Advisory { tip: None, .. })));
-    let gap = plan.advisory.gaps.iter().find_map(|(other, gap)| (*other == endpoint).then_some(*gap));
     state.verifier.get_advisory_timeout() / 2 * half_timeout_count
         + state.table.get_spread_allowance() * u32::from(machine.answered_at.is_some())
         + match gap {
@@ -333,6 +342,10 @@ fn compute_extension(state: &SyncState, plan: &Plan, id: RequestId) -> Duration 
             Some(AdvisoryGap::Heavier(tip))
                 if plan.advisory.costly_tips.contains(&tip) || state.may_be_swamped(endpoint) =>
             {
+                policy.request_timeout
+            }
+            // It has answered the call before a restart, whose lookup is pending. A resolver repeats a lost query after 5 s.
+            Some(AdvisoryGap::Claim) if has_local_delay && state.evidence().has_stated_tip(endpoint) => {
                 policy.request_timeout
             }
             Some(AdvisoryGap::Heavier(_)) => compute_loss_allowance(state, id),

@@ -248,6 +248,43 @@ fn a_phone_that_has_lost_udp_asks_the_marked_peers_despite_a_websocket_entry() {
 }
 
 #[test]
+fn a_distant_websocket_entry_is_not_late_during_its_upgrade() {
+    let (entry, load) = (Some(Side::Lighter), Load::Idle);
+    let partition = Partition { heavier_peer_count: 2, heavier_monitor_count: Some(0), entry, load };
+    for (firewall, mut setup) in FIREWALLS.into_iter().zip(partition.set_up_syncs(&HONEST, &LIGHTER)) {
+        setup.entries[0].round_trip = to_duration(40);
+        setup.entries.push(build_node(&HONEST, Side::Heavier, load));
+        for round_trip in [150, 240, 450].map(to_duration) {
+            let mut setup = setup.clone();
+            setup.entries[1].round_trip = round_trip;
+            for _ in 0..2 {
+                setup.entries.reverse();
+                let result = add_firewall(setup.clone(), firewall).run_sync().outcome.result;
+                let result = result.map(|chain| chain.tip());
+                assert_ne!(result, Ok(LIGHTER.tip()), "W106: {firewall:?}, round_trip {round_trip:?}");
+            }
+        }
+    }
+}
+
+/// After the outage, TCP reaches every node.
+#[test]
+fn a_phone_that_loses_udp_in_an_outage_asks_the_marked_peers_despite_a_websocket_entry() {
+    let (entry, load) = (Some(Side::Lighter), Load::Idle);
+    let partition = Partition { heavier_peer_count: 2, heavier_monitor_count: Some(0), entry, load };
+    for end in (1000..9000).step_by(500).map(to_duration) {
+        for (index, mut setup) in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().enumerate() {
+            (setup.websocket_count, setup.blocks_udp, setup.options.has_used_datagrams) = (1, true, true);
+            setup.entries[0].connect_delay = setup.entries[0].round_trip;
+            let nodes = setup.peers.iter_mut().chain(&mut setup.entries);
+            nodes.for_each(|node| node.partitions.push(Duration::ZERO..end));
+            let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+            assert_eq!(result, Ok(HONEST.tip()), "W107: client {index}, outage until {end:?}");
+        }
+    }
+}
+
+#[test]
 fn a_client_with_the_lighter_sides_chain_follows_the_heavier_side() {
     let stored = build_stored_chain(&build_branch(&LIGHTER, LIGHTER.tip().height - 3, 0, 0));
     for entry in [Side::Heavier, Side::Lighter] {
