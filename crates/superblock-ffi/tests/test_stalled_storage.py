@@ -139,13 +139,13 @@ def test_cancelled_offline_call_returns(devnet: Devnet, state_path: str) -> None
 def test_call_ends_within_1_s_of_its_timeout_or_cancellation(
     devnet: Devnet, state_path: str, is_send: bool, is_cancelled: bool
 ) -> None:
-    client, timeout_ms = AsyncWalletClient(WalletClient(devnet.network_path, state_path)), 100
+    client, timeout_ms = AsyncWalletClient(WalletClient(devnet.network_path, state_path)), 500
 
     async def run_call() -> object:
         return await (client.send(b"pay 5", timeout_ms) if is_send else client.sync(timeout_ms))
 
     start = time.monotonic()
-    with delay_storage(state_path, 2), suppress(asyncio.TimeoutError, WalletError.StateFile):
+    with delay_storage(state_path, 3), suppress(asyncio.TimeoutError, WalletError.StateFile):
         asyncio.run(asyncio.wait_for(run_call(), timeout_ms / 1000 if is_cancelled else None))
     assert time.monotonic() - start <= timeout_ms / 1000 + 1, "W61"
 

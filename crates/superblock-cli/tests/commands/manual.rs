@@ -458,6 +458,7 @@ fn start_network_with_roles(peer_count: usize) -> Deployment {
 }
 
 #[test]
+#[ignore = "needs cores that no scenario shares"]
 fn a_rolling_restart_of_all_nodes_causes_no_refusal_for_native_or_websocket_wallets() {
     let peer_count = std::env::var("PEER_COUNT").map_or(10, |text| text.parse().unwrap());
     let mut deployment = start_network_with_roles(peer_count);

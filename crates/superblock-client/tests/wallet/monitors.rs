@@ -171,7 +171,8 @@ async fn dead_peers_and_a_dead_monitor_cost_at_most_two_hedges() {
     stop_nodes(&network.get_monitors()[2..]);
     mark_peers(&network, 0..2, 0..2);
     let mut durations = Vec::new();
-    for _ in 0..60 {
+    // About one draw in 20 is slow.
+    for _ in 0..300 {
         let report = run_sync(&network, network.build_options()).await;
         assert_main_tip(&report, TIP_HEIGHT);
         durations.push(report.elapsed);
