@@ -201,12 +201,12 @@ def forward_connection(connection: socket.socket, port: int) -> None:
                 (upstream if source is connection else connection).sendall(data)
 
 
-def start_name_server(records: dict[str, list[str]], host: str = "127.0.0.53") -> None:
+def start_name_server(records: dict[str, list[str]]) -> None:
     """Answers A and AAAA queries from `records`, as this namespace's only resolver."""
-    Path("resolv.conf").write_text(f"nameserver {host}\n")
+    Path("resolv.conf").write_text("nameserver 127.0.0.53\n")
     subprocess.run(["mount", "--bind", "resolv.conf", "/etc/resolv.conf"], check=True)
-    server = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET, socket.SOCK_DGRAM)
-    server.bind((host, 53))
+    server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    server.bind(("127.0.0.53", 53))
 
     def answer_queries() -> None:
         while True:

@@ -1,6 +1,6 @@
-"""With a download on the device, a phone refuses although 7 of 8 peers answer. A regression of T72's fix.
+"""With a download on the device, an IPv4-only phone refuses although all 8 dual-stack peers answer. A regression of T72's fix.
 
-Steps: one peer is dead. The phone has a round trip of 240 ms, and another program
+Steps: each peer is listed by its IPv4 and its IPv6 address. The phone has no IPv6 route and a round trip of 240 ms, and another program
 receives 400 kbit/s. The link has no queue and loses nothing.
 
 Controls: WITHOUT_TRIGGER=1 (no download), or the executable from before the fix.
@@ -22,10 +22,10 @@ def run_download() -> None:
 
 
 generate_history(block_count=2000)
-Link(lambda packet: None if packet.node_index == 7 else 0.12)
+Link(lambda packet: 0.12)
 nodes = [Node(index) for index in range(8)]
 assert wait_until(lambda: all(node.get_status()["ready"] for node in nodes))
-network_file = write_network_file(node.format_link_peer() for node in nodes)
+network_file = write_network_file(peer for node in nodes for peer in (node.format_link_peer(), node.format_peer(f"[2001:db8:1::{node.index + 1}]")))
 if not os.environ.get("WITHOUT_TRIGGER"):
     start_thread(run_download)
 with ThreadPoolExecutor(1) as executor:

@@ -71,7 +71,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t74-harmless-claims-use-up-complaints](t74-harmless-claims-use-up-complaints.md) | T74: harmless claims use up a wallet's complaints |
 | [t75-marked-stallers-delay-syncs](t75-marked-stallers-delay-syncs.md) | T75, T80: a marked staller delayed every sync (partly fixed) |
 | [t76-rejecting-ipv6-peer](t76-rejecting-ipv6-peer.md) | T76: an IPv6 peer whose firewall rejects blocks syncs without UDP (open) |
-| [t77-peers-with-both-families](t77-peers-with-both-families.md) | T77, T78: a listed address without a route delayed or stopped each sync (partly fixed) |
+| [t77-peers-with-both-families](t77-peers-with-both-families.md) | T77, T78: a listed address without a route delayed or stopped each sync (open) |
 | [t81-stored-heavier-tip](t81-stored-heavier-tip.md) | T81: a wallet that had adopted an undrawn machine's heavier tip refused afterwards |
 | [t82-hello-of-a-drawn-peer](t82-hello-of-a-drawn-peer.md) | T82: a sync ignored the heavier tip in a drawn peer's hello |
 | [t83-honest-peer-attested-faulty](t83-honest-peer-attested-faulty.md) | T83: no sync asked an honest heavier peer that was attested faulty (partly fixed) |
@@ -158,7 +158,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w92-entry-decides-confirmations-and-lists](w92-entry-decides-confirmations-and-lists.md) | W92 to W94: a listed entry changed a payment's status, withheld a list, or delayed every sync |
 | [w95-entries-delay-or-divert-polls](w95-entries-delay-or-divert-polls.md) | W95, W96: dead entries delayed a follower, and a stale machine sent its polls to the peers |
 | [w125-state-error-and-notice-for-one-send](w125-state-error-and-notice-for-one-send.md) | W125: a cancelled first attempt both permits another payment and asks for its repeat |
-| [w126-restore-withdraws-resumed-send](w126-restore-withdraws-resumed-send.md) | W126: a restored state withdraws a resumed send again |
+| [w126-restore-withdraws-resumed-send](w126-restore-withdraws-resumed-send.md) | W126: a restored state withdraws a resumed send again (open) |
 | [w127-websocket-send-stays-pending](w127-websocket-send-stays-pending.md) | W127: a WebSocket wallet shows a lost send as pending |
 | [w97-lock-file-revives-withdrawal](w97-lock-file-revives-withdrawal.md) | W97: the lock file of 0.4.0 revives a resumed withdrawal (partly open) |
 | [w101-websocket-wallet-verifies-lighter-side](w101-websocket-wallet-verifies-lighter-side.md) | W101, W104: a WebSocket hid the heavier side of a partition |

@@ -130,14 +130,6 @@ impl Sends {
         Ok(())
     }
 
-    /// Removes the withdrawals that the send `index` has as sends, if it has counted more removals: only a resumption
-    /// explains that. Only the index can show this, because it also records a withdrawal that follows a restore.
-    pub(super) fn remove_resumed_withdrawals(&mut self, index: &Self) {
-        if self.removal_count < index.removal_count {
-            self.withdrawn_ids.retain(|id| index.find_index(*id).is_none());
-        }
-    }
-
     /// Returns whether these sends lack a record of the `earlier` ones that no removal explains, and then takes those
     /// records as far as they fit and have bytes. The lost state may have had the withdrawal of such a send, so it is not resent.
     pub(super) fn restore_lost_records(&mut self, earlier: &Self) -> bool {

@@ -96,9 +96,6 @@ impl StateTracker {
             let sends = decode_lock_file(lock_bytes, bytes).unwrap_or_default();
             has_new_index |= std::mem::replace(&mut self.indexed_sends, sends) != self.indexed_sends;
         }
-        if let Some(snapshot) = &mut self.snapshot {
-            snapshot.ledger.sends.remove_resumed_withdrawals(&self.indexed_sends);
-        }
         let old_loss = self.loss.take();
         let result = match bytes {
             Some(bytes) => self.update_snapshot(bytes, has_new_index || old_loss.is_some()),
@@ -140,7 +137,6 @@ impl StateTracker {
             self.loss_id = self.loss_id.wrapping_add(1);
             (*text, snapshot.needs_save) = (add_loss_id(text, self.loss_id), true);
         }
-        snapshot.ledger.sends.remove_resumed_withdrawals(&self.indexed_sends);
         // Only the old snapshot has the bytes of a lost send, so it comes first.
         for earlier in old_snapshot.iter().map(|old| &old.ledger.sends).chain([&self.indexed_sends]) {
             if snapshot.ledger.sends.restore_lost_records(earlier) {

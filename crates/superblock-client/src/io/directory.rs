@@ -4,8 +4,6 @@
 //! Actions wait for a machine's first lookup. If that fails, whatever the error is, the machine has no address: its actions
 //! are dropped, and repeat the lookup in the background until one succeeds. After a partial lookup it stands for the machines
 //! that are still unknown, and the known ones are further replicas.
-//!
-//! A listed IP address without a route repeats its peer's address of the other family, until it gains that route.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,11 +19,11 @@ use superblock_client_core::{
     Tickets,
     sync::{Action, Candidate, Endpoint},
 };
-use superblock_net::dial::{DEFAULT_ROUTE_ADDRESSES, HostAddresses, resolve_routes};
+use superblock_net::dial::{HostAddresses, resolve_routes};
 use superblock_wire::{EntryAddress, Host, PeerAddress, WebSocketTarget};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::routes::{RouteMonitor, RouteProbe};
+use super::routes::RouteProbe;
 use crate::Resolver;
 
 /// A longer lookup has failed. By default, each silent name server takes 5 s.
@@ -76,10 +74,9 @@ impl Replica {
         }
     }
 
-    /// Returns a machine of the same peer at `address`.
+    /// Returns a machine of the same host at `address`.
     fn create_sibling(&self, address: SocketAddr) -> Self {
-        let resolved =
-            PeerAddress { host: Host::Ip(address.ip()), port: address.port(), ..self.listed.clone() };
+        let resolved = PeerAddress { host: Host::Ip(address.ip()), ..self.listed.clone() };
         Self { resolved: Some(resolved), websocket: self.websocket.clone(), ..Self::new(self.listed.clone()) }
     }
 }
@@ -111,35 +108,20 @@ pub(super) enum Dispatch {
 }
 
 /// Fails if no address of `peer` has a route, because a failed query can hide the other address family or the NAT64
-/// prefix. A listed IPv6 address depends on no query. A `substitute` replaces an address that has neither a route nor a translation.
+/// prefix. A listed IPv6 address depends on no query.
 async fn resolve_peer(
     resolver: Resolver,
     PeerAddress { host, port, .. }: PeerAddress,
-    substitute: Option<SocketAddr>,
     has_route: RouteProbe,
 ) -> io::Result<HostAddresses> {
     let lookup = resolve_routes(&resolver, &host, port, |address, port| has_route((address, port).into()));
     let result = timeout(LOOKUP_TIMEOUT, lookup)
         .await
         .map_err(|_| io::Error::other(format!("cannot resolve {host} within {LOOKUP_TIMEOUT:?}")))??;
-    match substitute.filter(|_| result.partial_error.is_none()) {
-        _ if result.addresses != result.unrouted_addresses => Ok(result),
-        Some(address) => Ok(HostAddresses { addresses: vec![address], ..result }),
-        None if matches!(host, Host::Ip(IpAddr::V6(_))) => Ok(result),
-        None => Err(io::Error::other(format!("{host} has no address to which this device has a route"))),
+    match result.addresses != result.unrouted_addresses || matches!(host, Host::Ip(IpAddr::V6(_))) {
+        true => Ok(result),
+        false => Err(io::Error::other(format!("{host} has no address to which this device has a route"))),
     }
-}
-
-/// Returns a routed address of `replicas` in the other family than `replica`, if that has no route and the device has lost none.
-fn find_substitute(replicas: &[Replica], replica: &Replica, routes: &RouteMonitor) -> Option<SocketAddr> {
-    let get_address =
-        |replica: &Replica| replica.listed.to_socket_address().filter(|_| replica.websocket.is_none());
-    let (address, has_route) = (get_address(replica)?, &routes.has_route);
-    let mut others = replicas.iter().filter_map(get_address);
-    let substitute = others.find(|other| other.is_ipv4() != address.is_ipv4() && has_route(*other))?;
-    // Without a default route for IPv6, the resolver does not report a failed query for the NAT64 prefix.
-    let may_hide_prefix = address.is_ipv4() && !has_route(DEFAULT_ROUTE_ADDRESSES[1]);
-    (!has_route(address) && !may_hide_prefix && !routes.is_interrupted(Some(address))).then_some(substitute)
 }
 
 pub(super) struct Directory {
@@ -254,7 +236,7 @@ impl Directory {
             let is_new = replica.resolved.is_none() && !replica.has_lookup && replica.prefetch.is_none();
             if is_new && matches!(replica.listed.host, Host::Name(_)) {
                 let mut lookup =
-                    resolve_peer(resolver.clone(), replica.listed.clone(), None, has_route.clone()).boxed();
+                    resolve_peer(resolver.clone(), replica.listed.clone(), has_route.clone()).boxed();
                 // The first poll starts its thread.
                 let result = (&mut lookup).now_or_never();
                 replica.prefetch = Some(result.map_or(lookup, |result| std::future::ready(result).boxed()));
@@ -303,22 +285,19 @@ impl Directory {
     }
 
     /// Starts the lookup that `action` needs, and keeps `action` during the first one.
-    pub(super) fn dispatch_action(&mut self, action: Action, routes: &RouteMonitor) -> Dispatch {
+    pub(super) fn dispatch_action(&mut self, action: Action, has_route: &RouteProbe) -> Dispatch {
         let (endpoint, needs_address) = match &action {
             Action::SendDatagram { endpoint, .. } => (*endpoint, true),
             Action::Connect { connection } => (connection.endpoint, true),
             Action::Send { connection, .. } | Action::Close { connection } => (connection.endpoint, false),
         };
         self.contacted_peers.insert(endpoint.peer);
-        let (replicas, index) = (&mut self.peers[endpoint.peer], endpoint.replica);
-        let Some(resolver) = self.resolver.as_ref().filter(|_| replicas[index].resolved.is_none()) else {
+        let replica = &mut self.peers[endpoint.peer][endpoint.replica];
+        let Some(resolver) = self.resolver.as_ref().filter(|_| replica.resolved.is_none()) else {
             return Dispatch::Ready(action);
         };
         if needs_address && !self.lookups.contains_key(&endpoint) {
-            let substitute = find_substitute(replicas, &replicas[index], routes);
-            let replica = &mut replicas[index];
-            let lookup =
-                resolve_peer(resolver.clone(), replica.listed.clone(), substitute, routes.has_route.clone());
+            let lookup = resolve_peer(resolver.clone(), replica.listed.clone(), has_route.clone());
             let addresses = match replica.lookup_error {
                 Some(_) => sleep(LOOKUP_RETRY_DELAY).then(|()| lookup).boxed(),
                 None => replica.prefetch.take().unwrap_or_else(|| lookup.boxed()),
@@ -328,7 +307,7 @@ impl Directory {
             self.lookups.insert(endpoint, lookup);
             replica.has_lookup = true;
         }
-        match (&replicas[index].lookup_error, self.lookups.get_mut(&endpoint)) {
+        match (&replica.lookup_error, self.lookups.get_mut(&endpoint)) {
             (Some(error), _) => Dispatch::NoAddress(action, error.clone()),
             (None, Some(lookup)) => {
                 lookup.actions.push(action);

@@ -139,7 +139,7 @@ impl Session {
 
     /// An action whose endpoint is being resolved is performed after that.
     pub(super) fn perform_action(&mut self, action: Action) {
-        let action = match self.directory.dispatch_action(action, &self.routes) {
+        let action = match self.directory.dispatch_action(action, &self.routes.has_route) {
             Dispatch::Ready(action) => action,
             Dispatch::Deferred => return,
             Dispatch::NoAddress(action, cause) => return self.drop_action(action, cause),

@@ -295,52 +295,6 @@ async fn resolve_endpoint(session: &mut Session, endpoint: Endpoint) -> Option<S
 
 const DUAL_STACK_MACHINES: [(u8, &str); 2] = [(1, "[2001:db8::7]:6"), (1, "192.0.2.7:4")];
 
-#[tokio::test]
-async fn a_listed_ipv6_address_repeats_the_ipv4_address_of_its_peer_until_it_gains_its_route() {
-    let (route_flag, has_ipv6) = create_flag();
-    let routes = RouteMonitor::new(move |address| address.is_ipv4() || has_ipv6());
-    let mut session = create_listed_session(&DUAL_STACK_MACHINES, Arc::new(|_| Ok(Vec::new())), routes);
-    assert_eq!(resolve_endpoint(&mut session, ENDPOINT).await, "192.0.2.7:4".parse().ok());
-    route_flag.store(true, Relaxed);
-    let is_added = |input: &Input| *input == Input::ReplicaCount { peer: 0, count: 3 };
-    assert!(wait_for_input(&mut session, is_added).await.is_some());
-    assert_eq!(session.directory.get_target(Endpoint { peer: 0, replica: 2 }), session.get_address(ENDPOINT));
-}
-
-#[tokio::test]
-async fn an_address_whose_family_has_lost_its_route_gets_no_substitute() {
-    let (loss_flag, has_lost_ipv6) = create_flag();
-    let mut routes = RouteMonitor::new(move |address| address.is_ipv4() || !has_lost_ipv6());
-    routes.record_address("[2001:db8::8]:6".parse().unwrap());
-    loss_flag.store(true, Relaxed);
-    let mut session = create_listed_session(&DUAL_STACK_MACHINES, Arc::new(|_| Ok(Vec::new())), routes);
-    assert_eq!(resolve_endpoint(&mut session, ENDPOINT).await, "[2001:db8::7]:6".parse().ok());
-}
-
-#[tokio::test]
-async fn a_listed_ipv4_address_gets_a_substitute_only_if_an_answer_shows_that_there_is_no_nat64() {
-    for (answer, is_partial, expected) in [
-        ("192.0.0.170", false, "[2001:db8::7]:6"),
-        ("64:ff9b::192.0.0.170", false, "[64:ff9b::192.0.2.7]:4"),
-        ("192.0.0.170", true, ""),
-        ("10.0.0.1", false, ""),
-        ("", false, ""),
-    ] {
-        let resolver = Arc::new(move |_: &str| {
-            let (addresses, cause) = (Vec::from_iter(answer.parse()), io::ErrorKind::TimedOut.into());
-            if is_partial {
-                Err(io::Error::other(crate::PartialLookup { addresses, cause }))
-            } else {
-                Ok(addresses)
-            }
-        });
-        let routes = RouteMonitor::new(|address| address.is_ipv6());
-        let mut session = create_listed_session(&DUAL_STACK_MACHINES, resolver, routes);
-        let address = resolve_endpoint(&mut session, Endpoint { peer: 0, replica: 1 }).await;
-        assert_eq!(address, expected.parse().ok(), "answer {answer}, is_partial {is_partial}");
-    }
-}
-
 /// The lookup of the first name ends only once that of the second has started.
 #[tokio::test]
 async fn a_slow_lookup_starts_those_of_the_other_peers() {

@@ -40,7 +40,7 @@ pub struct HostAddresses {
     pub addresses: Vec<SocketAddr>,
     /// The addresses that had no route. If all lacked one, `addresses` has them too, or their translations.
     pub unrouted_addresses: Vec<SocketAddr>,
-    /// The error of a [`PartialLookup`] or of the query for a NAT64 prefix, after which the host may have further addresses.
+    /// The error of a [`PartialLookup`], after which the host may have further machines.
     pub partial_error: Option<String>,
 }
 
@@ -59,7 +59,7 @@ pub async fn resolve_routes(
     port: u16,
     has_route: impl Fn(IpAddr, u16) -> bool,
 ) -> io::Result<HostAddresses> {
-    let (addresses, mut partial_error) = match host {
+    let (addresses, partial_error) = match host {
         Host::Ip(address) => (vec![*address], None),
         Host::Name(name) => {
             let (addresses, partial_error) = lookup::resolve_name(resolver, name).await?;
@@ -70,14 +70,10 @@ pub async fn resolve_routes(
         addresses.into_iter().partition(|address| has_route(*address, port));
     if addresses.is_empty() {
         addresses.clone_from(&unrouted);
-        if addresses.iter().any(IpAddr::is_ipv4) {
-            match nat64::discover_prefix(resolver).await {
-                Ok(Some(prefix)) => {
-                    addresses.iter_mut().for_each(|address| *address = prefix.translate_address(*address))
-                }
-                Ok(None) => {}
-                Err(error) => partial_error = Some(error),
-            }
+        if addresses.iter().any(IpAddr::is_ipv4)
+            && let Some(prefix) = nat64::discover_prefix(resolver).await
+        {
+            addresses.iter_mut().for_each(|address| *address = prefix.translate_address(*address));
         }
     }
     let [addresses, unrouted_addresses] = [addresses, unrouted].map(|addresses| {

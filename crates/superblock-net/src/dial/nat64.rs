@@ -29,20 +29,12 @@ impl Prefix {
     }
 }
 
-/// Returns `None` only if a complete answer shows that the network has no prefix.
-pub(super) async fn discover_prefix(resolver: &Resolver) -> Result<Option<Prefix>, String> {
-    let (answers, partial_error) =
-        resolve_name(resolver, DISCOVERY_NAME).await.map_err(|error| error.to_string())?;
-    let prefix = answers.iter().find_map(|&answer| {
+pub(super) async fn discover_prefix(resolver: &Resolver) -> Option<Prefix> {
+    resolve_name(resolver, DISCOVERY_NAME).await.ok()?.0.into_iter().find_map(|answer| {
         let IpAddr::V6(example) = answer else { return None };
         let mut prefixes = PREFIX_BYTE_COUNTS.into_iter().map(|byte_count| Prefix { example, byte_count });
         prefixes.find(|prefix| {
             DISCOVERY_ADDRESSES.iter().any(|known| prefix.translate_address((*known).into()) == answer)
         })
-    });
-    let is_known = |answer: &IpAddr| DISCOVERY_ADDRESSES.iter().any(|known| known == answer);
-    match prefix.is_some() || (partial_error.is_none() && answers.iter().all(is_known)) {
-        true => Ok(prefix),
-        false => Err(partial_error.unwrap_or_else(|| format!("{DISCOVERY_NAME} has an unexpected address"))),
-    }
+    })
 }

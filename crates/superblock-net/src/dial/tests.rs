@@ -74,12 +74,10 @@ async fn nat64_prefix_of_every_length_is_discovered() {
         ("2001:db8:122:344:c0:0:aa00:0", "2001:db8:122:344:c0:2:2100:0"),
         ("64:ff9b::192.0.0.171", "64:ff9b::192.0.2.33"),
     ] {
-        let prefix =
-            nat64::discover_prefix(&create_resolver(&["192.0.0.170", answer])).await.unwrap().unwrap();
+        let prefix = nat64::discover_prefix(&create_resolver(&["192.0.0.170", answer])).await.unwrap();
         assert_eq!([prefix.translate_address([192, 0, 2, 33].into())], parse_addresses(&[expected])[..]);
     }
-    assert!(nat64::discover_prefix(&create_resolver(&["192.0.0.170", "2001:db8::1"])).await.is_err());
-    assert!(nat64::discover_prefix(&create_resolver(&["192.0.0.170"])).await.unwrap().is_none());
+    assert!(nat64::discover_prefix(&create_resolver(&["192.0.0.170", "2001:db8::1"])).await.is_none());
 }
 
 #[tokio::test]
