@@ -293,8 +293,6 @@ async fn resolve_endpoint(session: &mut Session, endpoint: Endpoint) -> Option<S
     session.directory.find_resolved_address(endpoint)
 }
 
-const DUAL_STACK_MACHINES: [(u8, &str); 2] = [(1, "[2001:db8::7]:6"), (1, "192.0.2.7:4")];
-
 /// The lookup of the first name ends only once that of the second has started.
 #[tokio::test]
 async fn a_slow_lookup_starts_those_of_the_other_peers() {
