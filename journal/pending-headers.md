@@ -7,10 +7,10 @@ The peer's word cannot stop a miner that has a supporter, or one hostile peer wo
 
 ## Decision
 
-The downloading node keeps the headers that it has released for their bodies, for one chain. A miner asks each peer that is behind once a second, and validates the headers after the fork point.
+The downloading node keeps the headers that it has released for their bodies, for the heaviest chain and [one other](bugs/n78-lead-change-ends-header-sharing.md). A miner asks each peer that is behind once a second, and validates the headers after the fork point.
 A header has 7 to 39 bytes, and a full block 262,144, so the proof is far ahead of the download.
 
-The peer's progress stays unproved. It counts for 5 minutes for each block of the fork, which is as long as a peer that sends the blocks slowly can stop a miner anyway.
+The peer's progress stays unproved. That of a listed peer or seed, and [no other's](bugs/n83-headers-alone-stop-miner.md), counts for 5 minutes for each block of the fork, which is as long as a peer that sends the blocks slowly can stop a miner anyway.
 
 The first version failed 15 of 24 parallel runs of its test. The peer had stored a part of the fork, and reorganized to the miner's chain, which was still heavier.
 Its headers then had no stored parent, and its download could only fail at the commit. Both now end with that reorg, and start again at the fork point.

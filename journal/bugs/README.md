@@ -227,6 +227,13 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [n74-forks-exceed-memory](n74-forks-exceed-memory.md) | N74: concurrent forks exceeded the stated memory |
 | [n75-posts-take-all-threads](n75-posts-take-all-threads.md) | N75: a backlog of POSTs stopped a node's blocks |
 | [n76-reorg-overtakes-repair](n76-reorg-overtakes-repair.md) | N76: a reorg dropped the transactions of an intact segment |
+| [n77-restored-miner-misses-machines](n77-restored-miner-misses-machines.md) | N77: a restored miner did not await three kinds of machines |
+| [n78-lead-change-ends-header-sharing](n78-lead-change-ends-header-sharing.md) | N78: after a change of the lead, a downloading peer shared no headers |
+| [n79-bodies-starve-fork-headers](n79-bodies-starve-fork-headers.md) | N79: a fork's bodies delayed its later headers |
+| [n80-fork-that-nearly-fits](n80-fork-that-nearly-fits.md) | N80: a fork that nearly fitted on the disk stopped the node |
+| [n81-reorg-without-space-for-repair](n81-reorg-without-space-for-repair.md) | N81: a reorg overtakes a repair that has no disk space |
+| [n82-dead-node-stops-returning-miner](n82-dead-node-stops-returning-miner.md) | N82: one dead node stops a miner that returns from an outage |
+| [n83-headers-alone-stop-miner](n83-headers-alone-stop-miner.md) | N83: the headers of a heavier fork stopped a miner for hours |
 | [l1-lasting-collapse](l1-lasting-collapse.md) | L1 and L2: a collapse outlasts its cause |
 | [l1-traffic-budget](l1-traffic-budget.md) | L1: only its deadline bounded a call's traffic |
 | [l3-false-overload-marks](l3-false-overload-marks.md) | L3: anyone can make a node mark an overload |

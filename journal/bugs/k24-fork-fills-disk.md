@@ -13,4 +13,4 @@ Running on had been rejected, because repeated blocks let a miner resume after 5
 
 **Tests.** `a_fork_that_does_not_fit_keeps_the_node_unready_and_is_adopted_once_space_is_free`, `fork_that_does_not_fit_on_the_disk_stops_a_miner_although_its_blocks_are_repeated`.
 
-**Cost.** The repeated download, which fills the disk for a moment. Another write that fails in that moment still stops the node, as does a full disk during a commit or a plain extension.
+**Cost.** The repeated download, which fills the disk for a moment. Another write that fails in that moment still stops the node, as does a full disk during a write of the log or a plain extension.

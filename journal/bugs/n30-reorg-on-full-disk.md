@@ -13,6 +13,8 @@ The node now also checks the free space for their overflow files. Another writer
 A third model lost 448 of 1,600 without another writer (`commit_takes_overflow_space`). The commit itself wrote up to 64 MiB of the branch's buffered transactions after the check.
 The branch is now written first, and the check leaves 8 MiB for the commit and the space of running merges.
 
+A node without that space [now keeps running](n80-fork-that-nearly-fits.md).
+
 **Tests.** `a_reorg_does_not_take_the_disk_space_of_its_orphaned_transactions`, `reorg_needs_free_space_for_its_overflow_files`, `reorg_without_space_for_its_orphaned_transactions_loses_none`, `failed_reorg_loses_no_transaction_whichever_chain_the_next_start_finds`.
 
 **Cost.** A reorg reads up to 1 GiB of the replaced transactions twice, and needs that much free space. With overflow files it needs 8 MiB more.

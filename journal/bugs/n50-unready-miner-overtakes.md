@@ -51,7 +51,7 @@ That report is unproved, so one supporter that reached no node of the heavier si
 **Tests.** `miner_with_a_supporter_mines_nothing_while_another_peer_downloads_a_heavier_fork` timed out without it. `miner_stops_while_one_peer_catches_up_with_another_chain_and_one_supports_its_tip`,
 `false_progress_of_a_peer_stops_a_miner_for_one_delay_per_block`.
 
-**Cost.** Up to 12 MiB at the downloading node, and one copy of the headers for each such peer of a miner.
+**Cost.** Up to 24 MiB at the downloading node, and one copy of the headers for each such peer of a miner.
 
 **Still open.** The miner learns nothing from a node that is not its peer, runs 0.5.0, or has only an audit so far. Nor from one that needs over 2^18 unstored headers to exceed the miner's work.
 Expected failure: `miner_with_a_supporter_stops_before_its_peer_has_the_headers_of_a_heavier_chain`.

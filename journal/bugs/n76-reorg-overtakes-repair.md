@@ -10,4 +10,4 @@ Found by a model that tested the operator's tools and wrote none of the node.
 
 **Test.** `reorg_queues_the_transactions_of_an_intact_segment_that_awaits_its_repair`.
 
-**Limit.** Blocks that only a peer could repair, or whose repair has no disk space, are still replaced without their transactions. Waiting for them would keep the node on the lighter chain.
+**Limit.** Blocks that only a peer could repair, or [whose repair has no disk space](n81-reorg-without-space-for-repair.md), are still replaced without their transactions. Waiting for them would keep the node on the lighter chain.

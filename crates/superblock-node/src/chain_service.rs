@@ -262,7 +262,8 @@ impl ChainService {
         let recovery = self.handle.pool().reserve_recovery_space(transactions, |byte_count| {
             reservation = self.store.reserve_space(byte_count).ok();
             reservation.is_some()
-        })?;
+        });
+        let recovery = recovery.map_err(|error| branch.convert_error(error))?;
         let error = match self.store.commit_branch(branch) {
             Ok(view) => return Ok((view, recovery)),
             Err(error) => error,

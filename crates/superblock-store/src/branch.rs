@@ -19,7 +19,7 @@ pub struct Branch {
     /// Empty once `sealer` exists.
     pub(crate) blocks: Vec<Block>,
     pub(crate) sealer: Option<Sealer>,
-    tolerates_full_disk: bool,
+    pub(crate) tolerates_full_disk: bool,
 }
 
 impl Branch {
@@ -39,6 +39,14 @@ impl Branch {
     /// It must then be dropped.
     pub fn tolerate_full_disk(&mut self) {
         self.tolerates_full_disk = true;
+    }
+
+    /// Returns [`StoreError::NoSpaceForFork`] if `error` shows a full disk that this branch tolerates, and otherwise `error`.
+    pub fn convert_error(&self, error: StoreError) -> StoreError {
+        match self.tolerates_full_disk && error.is_disk_full() {
+            true => StoreError::NoSpaceForFork { directory: self.context.directory.path().to_owned() },
+            false => error,
+        }
     }
 
     /// Returns the last block that the branch shares with the stored chain.

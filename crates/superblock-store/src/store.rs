@@ -146,7 +146,7 @@ impl Store {
     pub fn commit_branch(&self, mut branch: Branch) -> Result<Arc<StoreView>, StoreError> {
         let tip_work = Some(branch.tip().header.work);
         branch.flush_segments()?;
-        let Branch { fork, byte_count, blocks, sealer, .. } = branch;
+        let Branch { fork, byte_count, blocks, sealer, tolerates_full_disk, .. } = branch;
         self.change_chain(|log, mut view| {
             let height = fork.header.height;
             if height > view.tip_height() || view.read_fork_record(height)?.hash != fork.hash {
@@ -162,6 +162,7 @@ impl Store {
             }
             view.truncate(commit.first_height, commit.parent_hash);
             let mut tail_sealer = Sealer::new(&self.context);
+            tail_sealer.tolerates_full_disk = tolerates_full_disk;
             view.tail
                 .iter_blocks()
                 .chain(&commit.blocks)

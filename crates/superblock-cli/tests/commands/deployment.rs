@@ -180,11 +180,11 @@ fn a_reorg_does_not_take_the_disk_space_of_its_orphaned_transactions() {
         winner["peer"]
     );
     let (mut process, node) = Process::spawn_server(&mut build_isolated_command(&workspace, &script));
-    wait_until("the node reorganizes or exits", || {
+    wait_until("the node reports the full disk", || {
         assert!(fetch_tip(&node).as_ref() != Some(&winner["tip"]), "the reorg evicts transactions");
-        fetch_body(&node, "/v1/status").is_none().then_some(())
+        fetch_status(&node)["warnings"].to_string().contains("disk_full: a heavier fork").then_some(())
     });
-    assert_eq!(process.wait_for_exit().code(), Some(1));
+    assert!(process.stop_with_signal(Signal::TERM).success());
     assert!(!String::from_utf8(workspace.read_file("events")).unwrap().contains("tip_changed"));
 }
 

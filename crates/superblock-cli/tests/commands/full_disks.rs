@@ -9,7 +9,7 @@ use superblock_node::NodeEvent;
 
 use crate::{
     node_operations::{NODE_COMMAND, create_workspace, get_peer, start_node},
-    support::{Process, Workspace, fetch_body, fetch_tip, wait_until},
+    support::{Process, Workspace, fetch_body, fetch_status, fetch_tip, wait_until},
 };
 
 /// Makes the event log the node's largest file.
@@ -55,10 +55,15 @@ fn mine_transactions(workspace: &Workspace, posted_values: Range<u8>) {
     assert!(process.stop_with_signal(Signal::TERM).success());
 }
 
-/// Offers `node` a reorg of 100 blocks, and stops it once it has adopted that. Returns whether its exit was clean.
-fn reorganize_and_stop(workspace: &Workspace, process: &mut Process, node: &Value) -> bool {
+/// Offers `node` a reorg of 100 blocks.
+fn spawn_reorg(workspace: &Workspace, node: &Value) -> Process {
     let command_line = format!("reorg --peer {} --data-directory history --depth 100", get_peer(node));
-    let _reorg = Process::spawn(&mut workspace.build_command(&command_line));
+    Process::spawn(&mut workspace.build_command(&command_line))
+}
+
+/// Stops `node` once it has adopted the reorg of [`spawn_reorg`]. Returns whether its exit was clean.
+fn reorganize_and_stop(workspace: &Workspace, process: &mut Process, node: &Value) -> bool {
+    let _reorg = spawn_reorg(workspace, node);
     wait_until("the node reorganizes or exits", || {
         let has_reorganized = fetch_tip(node).is_some_and(|tip| tip != node["tip"]);
         (has_reorganized || fetch_body(node, "/v1/status").is_none()).then_some(())
@@ -73,8 +78,14 @@ fn reorg_without_space_for_its_orphaned_transactions_loses_none() {
     let (mut process, node) = Process::spawn_server(&mut build_node_command(&workspace, "", "--json"));
     post_transactions(&node, 40..140);
     limit_file_size(&process, 2 << 20);
-    assert!(!reorganize_and_stop(&workspace, &mut process, &node));
+    let (reorg, old_tip) = (spawn_reorg(&workspace, &node), node["tip"].clone());
+    wait_until("the node reports the full disk", || {
+        fetch_status(&node)["warnings"].to_string().contains("disk_full: a heavier fork").then_some(())
+    });
+    assert!(process.stop_with_signal(Signal::TERM).success());
+    drop(reorg);
     let (mut process, node) = start_node(&workspace, "history");
+    assert_eq!(node["tip"], old_tip);
     assert!(reorganize_and_stop(&workspace, &mut process, &node));
     mine_transactions(&workspace, 140..141);
 }

@@ -130,6 +130,7 @@ impl PeerNetwork {
             next_list_time: Instant::now(),
             context,
         };
+        network.monitor.set_own_marker(network.own_key_seeds.marker);
         network.apply_seeds();
         network.begin_dials(&[]);
         network.update_status(&[]);
@@ -323,7 +324,9 @@ impl PeerNetwork {
             true => self.selector.book.sample_addresses(ip_address),
             false => Vec::new(),
         };
-        if self.selector.dials.keys().any(|address| address.key == self.own_key_seeds.key) {
+        if self.monitor.is_polling_miner()
+            || self.selector.dials.keys().any(|address| address.key == self.own_key_seeds.key)
+        {
             addresses.truncate(MAXIMUM_ADDRESS_COUNT - 1);
             addresses.push(self.own_key_seeds.marker);
         }

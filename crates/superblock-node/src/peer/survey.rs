@@ -78,26 +78,26 @@ pub(crate) async fn run_surveys(handle: NodeHandle, source_ip: Option<IpAddr>) {
     }
 }
 
-/// Returns a connection that the node at `address` treats as a survey, and its announcement.
+/// Returns a connection that the node at `address` treats as a survey, and its `Hello`.
 async fn open_survey(
     handle: &NodeHandle,
     address: &PeerAddress,
     source_ip: Option<IpAddr>,
-) -> Result<(Link, Announcement), PeerError> {
+) -> Result<(Link, Hello), PeerError> {
     // The peer has nothing to download from a node that announces the genesis block.
     let announcement = Announcement::from_genesis(handle.load_snapshot().view().consensus());
     let (mut link, _) = Link::connect(address, source_ip, &announcement.tip.hash).await?;
     let hello =
         link.exchange_hello(Hello { advertised_address: None, addresses: Vec::new(), announcement }).await?;
-    Ok((link, hello.announcement))
+    Ok((link, hello))
 }
 
-/// Returns the current announcement of the node at `address`, or `None` if it does not answer.
+/// Returns the current `Hello` of the node at `address`, or `None` if it does not answer.
 pub(crate) async fn poll_peer(
     handle: &NodeHandle,
     address: &PeerAddress,
     source_ip: Option<IpAddr>,
-) -> Option<Announcement> {
+) -> Option<Hello> {
     Some(timeout(SURVEY_TIMEOUT, open_survey(handle, address, source_ip)).await.ok()?.ok()?.1)
 }
 
@@ -106,7 +106,7 @@ async fn ask_seed(
     seed: &PeerAddress,
     source_ip: Option<IpAddr>,
 ) -> Result<(), PeerError> {
-    let (mut link, announcement) = open_survey(handle, seed, source_ip).await?;
+    let (mut link, Hello { announcement, .. }) = open_survey(handle, seed, source_ip).await?;
     let request_time = Instant::now();
     crate::readiness::record_announcement(handle, seed.key, &announcement);
     link.writer.write_message(&Message::Request(PeerRequest::TIME)).await?;

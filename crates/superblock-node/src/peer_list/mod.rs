@@ -182,6 +182,10 @@ impl PeerListStore {
         self.active.borrow().peers.clone()
     }
 
+    pub(crate) fn get_monitors(&self) -> Vec<PeerAddress> {
+        self.active.borrow().roles.monitors.clone()
+    }
+
     /// Returns the peers of the signed list, or none without one.
     pub(crate) fn get_signed_peers(&self) -> Vec<PeerAddress> {
         self.current.load().as_ref().map(|served| served.verified.peers.clone()).unwrap_or_default()

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use superblock_chain::{BlockReference, ChainView, Work};
 use superblock_store::StoreView;
+use superblock_wire::PublicKey;
 use tokio::time::Instant;
 
 use crate::{
@@ -66,8 +67,13 @@ pub(crate) enum ChainEvent {
     /// The blocks of a fork were discarded, because they do not fit on the disk.
     DiskFull,
     /// A peer has sent the valid headers of a chain with `block_count` new blocks. It says that it still downloads those, and
-    /// got the last new one at `advance_time`.
-    PeerDownloading { chain: ProvenChain, block_count: u64, advance_time: Option<Instant> },
+    /// got the last new one at `advance_time`. `key` is that of an outbound peer, and is removed unless it is listed or a seed.
+    PeerDownloading {
+        chain: ProvenChain,
+        block_count: u64,
+        advance_time: Option<Instant>,
+        key: Option<PublicKey>,
+    },
 }
 
 /// The heaviest chain of the [`ChainEvent::PeerDownloading`] events.
@@ -138,13 +144,17 @@ impl HeavierChains {
                 (self.progress_time, self.advance_time) = (Some(now), Some(now));
                 self.reset_progress();
             }
-            ChainEvent::PeerDownloading { chain, block_count, advance_time } => {
+            ChainEvent::PeerDownloading { chain, block_count, advance_time, key } => {
                 let download = self.peer_download.get_or_insert(PeerDownload {
                     chain,
                     start_time: now,
                     report_time: now,
                     advance_time: now,
                 });
+                // An unlisted peer's progress counts for nothing, so only more work renews its proof.
+                if key.is_none() && chain.tip.work <= download.chain.tip.work {
+                    return;
+                }
                 download.chain = std::cmp::max_by_key(download.chain, chain, |chain| chain.tip.work);
                 download.report_time = now;
                 // The progress is unproved, so it counts for as long as a peer that sends each block in time would stop a miner.

@@ -13,6 +13,7 @@
 //!
 //! From then on a miner waits `minority_timeout` for the other voters, and a restored one for all known peers. Otherwise one pass
 //! of polls suffices. A voter can have several *machines*, and so can the miner's own key. A miner waits for each like for a voter.
+//! A restored one also needs the listed monitors, and a single address of its own key, which may be another machine's.
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
@@ -46,6 +47,8 @@ struct Answers {
     heard_voter_count: usize,
     /// The machines that have answered with no more work than the tip, even while they were catching up.
     reached_machines: HashSet<PeerAddress>,
+    /// Those of them that were not catching up.
+    heard_machines: HashSet<PeerAddress>,
     /// The polled peers whose last answer had more work than the tip.
     claimants: HashMap<PublicKey, PeerObservation>,
     /// The indexes of the addresses that have not been polled in this pass.
@@ -66,6 +69,8 @@ pub(super) struct KnownPeers {
     addresses: Vec<PeerAddress>,
     /// For a miner, the voters' addresses, and those of its own key if that has several. It answers one of those itself.
     machines: HashSet<PeerAddress>,
+    /// The further addresses that a miner needs while `is_restored`.
+    restore_machines: HashSet<PeerAddress>,
     /// Each other key of `addresses`, and whether it is a voter.
     keys: HashMap<PublicKey, bool>,
     voter_count: usize,
@@ -119,7 +124,18 @@ impl KnownPeers {
         self.addresses.extend(self.machines.iter().filter(|peer| peer.key == own_key).cloned());
         (self.voter_count, self.has_remembered_voters) = (voters.len().min(limit), voter_index == 2);
         self.has_witness_voters = false;
+        self.restore_machines.clear();
         self.answers = Answers { is_complete: self.answers.is_complete, ..Answers::default() };
+    }
+
+    /// Adds `addresses` to those that a restored miner needs, until the next [`Self::replace_peers`].
+    pub fn add_restore_machines(&mut self, addresses: Vec<PeerAddress>) {
+        for address in addresses.into_iter().map(PeerAddress::remove_signing_key) {
+            if !self.addresses.contains(&address) {
+                self.addresses.push(address.clone());
+            }
+            self.restore_machines.insert(address);
+        }
     }
 
     /// Records a miner's tip, and returns whether that newly shows that its directory was outdated, as a snapshot or a new copy of
@@ -143,7 +159,7 @@ impl KnownPeers {
     /// Records the answer of `peer` at `address`, while the tip has `tip_work`.
     pub fn record_answer(&mut self, address: &PeerAddress, peer: PeerObservation, tip_work: Work) {
         let (answers, is_voter) = (&mut self.answers, self.keys.get(&address.key));
-        let machine = self.machines.get(address);
+        let machine = self.machines.get(address).or(self.restore_machines.get(address));
         if answers.is_complete || (is_voter.is_none() && machine.is_none()) {
             return;
         }
@@ -152,8 +168,11 @@ impl KnownPeers {
             return;
         }
         answers.reached_machines.extend(machine.cloned());
+        if peer.status == SyncStatus::Behind {
+            return;
+        }
+        answers.heard_machines.extend(machine.cloned());
         if let Some(&is_voter) = is_voter
-            && peer.status != SyncStatus::Behind
             && answers.heard_keys.insert(address.key)
         {
             answers.heard_voter_count += usize::from(is_voter);
@@ -193,7 +212,7 @@ impl KnownPeers {
 
     /// Returns the addresses to poll, if a round is due. The previous one must have finished.
     pub fn begin_round(&mut self, is_tip_recent: bool, timer: &mut Timer) -> Vec<PeerAddress> {
-        let answers = &mut self.answers;
+        let answers = &self.answers;
         let backoff = (INITIAL_BACKOFF * (1 << answers.pass_count.saturating_sub(1).min(16)))
             .min(if is_tip_recent { RECENT_TIP_BACKOFF } else { OLD_TIP_BACKOFF });
         let is_new_pass = answers.queue.is_empty();
@@ -203,15 +222,17 @@ impl KnownPeers {
             return Vec::new();
         }
         if is_new_pass {
+            let machines = HashSet::<_>::from_iter(self.list_missing_machines(&answers.heard_machines));
             let is_unheard = |index: &usize| {
                 let address = &self.addresses[*index];
                 (self.keys.contains_key(&address.key) && !answers.heard_keys.contains(&address.key))
-                    || (self.machines.contains(address) && !answers.reached_machines.contains(address))
+                    || machines.contains(address)
             };
-            answers.queue = (0..self.addresses.len()).filter(is_unheard).collect();
-            answers.pass_count += 1;
+            self.answers.queue = (0..self.addresses.len()).filter(is_unheard).collect();
+            self.answers.pass_count += 1;
         }
-        let indexes = answers.queue.drain(..answers.queue.len().min(ROUND_SIZE));
+        let queue = &mut self.answers.queue;
+        let indexes = queue.drain(..queue.len().min(ROUND_SIZE));
         indexes.map(|index| self.addresses[index].clone()).collect()
     }
 
@@ -245,7 +266,7 @@ impl KnownPeers {
                 heard_count: self.answers.heard_voter_count,
                 required_count: self.count_required_voters(rules),
                 voter_count,
-                unreached_count: self.count_unreached_machines(),
+                unreached_count: self.list_missing_machines(&self.answers.heard_machines).count(),
             },
         })
     }
@@ -253,7 +274,7 @@ impl KnownPeers {
     /// Returns the status to announce in `stage`. A restored miner supports its tip at other nodes only once it has reached
     /// every machine. It does not wait until those are heard, because two such miners would then wait for each other.
     pub fn get_status(&self, rules: &ReadinessRules, stage: Stage) -> SyncStatus {
-        let lacks_machine = self.count_unreached_machines() > 0;
+        let lacks_machine = self.list_missing_machines(&self.answers.reached_machines).next().is_some();
         match stage {
             Stage::UnheardPeers { .. } if rules.is_miner && self.is_restored && lacks_machine => {
                 SyncStatus::Behind
@@ -269,8 +290,13 @@ impl KnownPeers {
         }
     }
 
-    fn count_unreached_machines(&self) -> usize {
-        self.machines.len() - self.answers.reached_machines.len()
+    /// Returns the machines that the node awaits and `answered_machines` lacks.
+    fn list_missing_machines(
+        &self,
+        answered_machines: &HashSet<PeerAddress>,
+    ) -> impl Iterator<Item = &PeerAddress> {
+        let restore_machines = self.restore_machines.difference(&self.machines).filter(|_| self.is_restored);
+        self.machines.iter().chain(restore_machines).filter(|address| !answered_machines.contains(address))
     }
 
     fn has_heard_all_peers(&self) -> bool {
@@ -301,7 +327,7 @@ impl KnownPeers {
                 || (witnessed_work.is_some_and(|work| work <= state.tip.block.work)
                     && self.has_heard_all_peers());
         }
-        let has_all_machines = self.count_unreached_machines() == 0;
+        let has_all_machines = self.list_missing_machines(&self.answers.heard_machines).next().is_none();
         let is_sufficient =
             heard_voter_count >= self.count_required_voters(rules) && (has_all_machines || !self.is_restored);
         self.has_awaited_minority(is_sufficient, rules, timer)

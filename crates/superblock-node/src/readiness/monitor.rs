@@ -30,7 +30,7 @@ use crate::{
     claim_audit::LocalTip,
     peer::{
         Peer,
-        protocol::{Announcement, SyncStatus},
+        protocol::{Announcement, GossipAddress, SyncStatus},
     },
     sync::SyncContext,
 };
@@ -115,6 +115,11 @@ impl ReadinessMonitor {
         self.polls.remembered_peers = peers.to_vec();
     }
 
+    /// Sets the address by which a poll recognizes this process's `Hello`, before the first decision.
+    pub fn set_own_marker(&mut self, marker: GossipAddress) {
+        self.polls.own_marker = Some(marker);
+    }
+
     /// Records the first announcement of an inbound peer that knows `peers`, before any download from it.
     pub fn record_hello(&mut self, announcement: &Announcement, mut peers: Vec<PeerAddress>) {
         if self.rules.is_miner {
@@ -132,6 +137,11 @@ impl ReadinessMonitor {
     /// Returns whether the node is a miner that has not been ready yet. Its new peers may have their tip from it.
     pub fn is_starting_miner(&self) -> bool {
         self.rules.is_miner && !self.has_been_ready()
+    }
+
+    /// Returns whether the node is a miner with an unfinished poll, which may lead back to it.
+    pub fn is_polling_miner(&self) -> bool {
+        self.rules.is_miner && !self.polls.is_round_finished()
     }
 
     /// Returns whether the node has been ready since its start.
@@ -173,7 +183,11 @@ impl ReadinessMonitor {
         self.timer = Timer::new(now);
         self.record_events(&snapshot, now);
         if let Some(groups) = self.polls.take_changed_peers() {
+            let machines = self.polls.list_restore_machines(&groups, self.own_key);
             self.decision.known_peers.replace_peers(groups, self.own_key, self.rules.is_miner);
+            if self.rules.is_miner {
+                self.decision.known_peers.add_restore_machines(machines);
+            }
         }
         self.record_polls(&snapshot, now);
         let observed_peers = Vec::from_iter(peers.iter().map(|peer| {
@@ -269,7 +283,10 @@ impl ReadinessMonitor {
     fn record_events(&mut self, snapshot: &Snapshot, now: Instant) {
         let (chain, local) = (&self.context.chain, LocalTip::from(snapshot.prover()));
         let (chains, mut validated_tips) = (&mut self.decision.heavier_chains, Vec::new());
-        while let Some(event) = self.first_event.take().or_else(|| self.events.try_recv().ok()) {
+        while let Some(mut event) = self.first_event.take().or_else(|| self.events.try_recv().ok()) {
+            if let ChainEvent::PeerDownloading { key, .. } = &mut event {
+                key.take_if(|key| self.polls.classify_peer(Some(*key)) < PeerKind::Listed);
+            }
             chains.record_event(event, local, now);
             if let ChainEvent::HeadersValidated { chain, .. } = event {
                 validated_tips.push(chain.tip);

@@ -8,7 +8,10 @@ use tokio::{sync::watch, task::JoinSet};
 use super::decision::PeerKind;
 use crate::{
     NodeConfig, NodeHandle, PeerConfig,
-    peer::{poll_peer, protocol::Announcement},
+    peer::{
+        poll_peer,
+        protocol::{Announcement, GossipAddress, SyncStatus},
+    },
 };
 
 type PollResult = (PeerAddress, Option<Announcement>);
@@ -20,6 +23,8 @@ pub(super) struct PeerPolls {
     listed_keys: HashSet<PublicKey>,
     seeds: watch::Receiver<Vec<PeerAddress>>,
     pub remembered_peers: Vec<PeerAddress>,
+    /// The address that only this process's `Hello` has.
+    pub own_marker: Option<GossipAddress>,
     /// The running round.
     tasks: JoinSet<PollResult>,
     results: Vec<PollResult>,
@@ -33,6 +38,7 @@ impl PeerPolls {
             listed_keys: HashSet::new(),
             seeds: handle.subscribe_seeds(),
             remembered_peers: Vec::new(),
+            own_marker: None,
             tasks: JoinSet::new(),
             results: Vec::new(),
             handle,
@@ -55,6 +61,19 @@ impl PeerPolls {
         // Without discovery the node dials only its seeds, also at their remembered sockets.
         remembered_peers.retain(|peer| seeds.iter().any(|seed| seed.key == peer.key));
         Some([Vec::new(), seeds, remembered_peers])
+    }
+
+    /// Returns the listed monitors, and the listed peers and seeds in `groups` that have `own_key` and may be replicas.
+    pub fn list_restore_machines(
+        &self,
+        groups: &[Vec<PeerAddress>; 3],
+        own_key: PublicKey,
+    ) -> Vec<PeerAddress> {
+        let mut addresses = self.handle.peer_list().get_monitors();
+        addresses.retain(|_| self.config.is_discovery_enabled);
+        addresses.extend(groups[..2].iter().flatten().filter(|peer| peer.key == own_key).cloned());
+        addresses.retain(|peer| peer.key != own_key || self.config.can_have_replicas);
+        addresses
     }
 
     /// `key` is `None` for an inbound peer.
@@ -87,9 +106,16 @@ impl PeerPolls {
 
     pub fn start_round(&mut self, addresses: Vec<PeerAddress>) {
         for address in addresses {
-            let (handle, source_ip) = (self.handle.clone(), self.config.source_ip);
+            let (handle, source_ip, own_marker) =
+                (self.handle.clone(), self.config.source_ip, self.own_marker);
             self.tasks.spawn(async move {
-                let announcement = poll_peer(&handle, &address, source_ip).await;
+                let announcement = poll_peer(&handle, &address, source_ip).await.map(|mut hello| {
+                    // A restored miner announces `Behind` until it has these answers, so its own must count.
+                    if own_marker.is_some_and(|marker| hello.addresses.contains(&marker)) {
+                        hello.announcement.status = SyncStatus::Settled;
+                    }
+                    hello.announcement
+                });
                 (address, announcement)
             });
         }

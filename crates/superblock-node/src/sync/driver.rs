@@ -102,7 +102,11 @@ impl Driver {
             peer.deferred_timestamp.store(status.deferred_timestamp, Relaxed);
             *peer.proven_tip.lock() = status.proven_tip;
         }
-        self.context.chain.pending_headers.lock().record_view(&self.context.chain.store.view());
+        self.context
+            .chain
+            .pending_headers
+            .lock()
+            .record_view(&self.context.chain.store.view(), |id| self.table.has_download(id));
         actions.into_iter().for_each(|action| self.start_action(action));
         poll_time
     }

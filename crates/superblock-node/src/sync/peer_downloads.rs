@@ -53,7 +53,12 @@ pub(crate) async fn follow_peer_download(
             }
             if let Some((pending, (chain, block_count))) = pending.zip(find_distant_chain(context, fork)) {
                 let advance_time = response_time.checked_sub(pending.get_advance_age());
-                context.report_event(ChainEvent::PeerDownloading { chain, block_count, advance_time });
+                context.report_event(ChainEvent::PeerDownloading {
+                    chain,
+                    block_count,
+                    advance_time,
+                    key: peer.get_key(),
+                });
             }
         }
         sleep(REQUEST_INTERVAL).await;

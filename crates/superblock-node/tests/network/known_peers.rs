@@ -83,6 +83,7 @@ async fn miner_that_knows_no_peer_awaits_the_operator_although_new_nodes_follow_
 fn create_listed_miner(chain: &MemoryChain, peers: &[&PeerAddress]) -> NodeSetup {
     NodeSetup::new(chain, peers).change_config(enable_mining).change_config(|config| {
         config.relayed_peers = vec![PeerAddress::from_key_pair(&config.key_pair, ([127, 0, 0, 1], 1).into())];
+        config.peers.can_have_replicas = false;
     })
 }
 
@@ -166,6 +167,48 @@ async fn restored_miner_awaits_every_listed_replica() {
         assert_keeps_new_blocks(&miner).await;
     };
     tokio::join!(check_replica(false), check_replica(true));
+}
+
+/// The only machine with the blocks is a listed monitor, or the only listed address of the miner's key.
+#[tokio::test]
+async fn restored_miner_awaits_a_monitor_and_a_single_address_of_its_key() {
+    let (old_chain, chain) = create_chains();
+    let check_machine = async |is_monitor: bool| {
+        let old_peer = TestNode::start(&old_chain, &[]).await;
+        let mut setup =
+            NodeSetup::new(&old_chain, &[old_peer.address()]).reserve_port().change_config(enable_mining);
+        let mut holder_setup = start_peer(&chain).await.stop().await;
+        let (config, holder_config) = (&mut setup.config, &mut holder_setup.config);
+        if !is_monitor {
+            holder_config.key_pair = config.key_pair.clone();
+            holder_config.network.peers = vec![old_peer.address().clone()];
+        }
+        let address = PeerAddress::from_key_pair(&holder_config.key_pair, holder_config.listen_address);
+        match is_monitor {
+            true => config.network.roles.monitors.push(address),
+            false => config.network.peers.push(address),
+        }
+        std::fs::write(config.data_directory.join(RESTORE_MARKER_NAME), []).unwrap();
+        let miner = setup.start().await;
+        assert_awaits_peers(&miner).await;
+        // A miner that does not await the machine mines after 4 s.
+        sleep(Duration::from_secs(4)).await;
+        assert_awaits_peers(&miner).await;
+        let _holder = holder_setup.start().await;
+        assert_keeps_new_blocks(&miner).await;
+    };
+    tokio::join!(check_machine(false), check_machine(true));
+}
+
+#[tokio::test]
+async fn restored_miner_hears_itself_at_the_single_address_of_its_key() {
+    let (old_chain, _) = create_chains();
+    let (peer, mut miner) = (TestNode::start(&old_chain, &[]).await, start_peer(&old_chain).await);
+    miner.setup.config.network.peers = vec![miner.address().clone(), peer.address().clone()];
+    let setup = miner.stop().await.change_config(enable_mining);
+    std::fs::write(setup.config.data_directory.join(RESTORE_MARKER_NAME), []).unwrap();
+    let miner = setup.start().await;
+    wait_until("the miner has mined", || miner.get_tip() != get_tip(&old_chain)).await;
 }
 
 /// The blocks that the miner lacks show that its disk is not that of its last run. A restart must not hide that.

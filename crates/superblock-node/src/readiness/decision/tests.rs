@@ -299,38 +299,63 @@ fn miner_continues_once_the_download_of_its_peers_has_stalled_but_awaits_a_finis
     assert_eq!(find_second_after_download(true, CLAIMED_WORK), Some(CLAIM_SECONDS));
 }
 
-/// Returns the first second in which a miner mines. A peer reports the download of 10 blocks whose headers the miner has
+/// Returns the first second in which a miner mines. A peer of `kind` reports the download of 10 blocks whose headers the miner has
 /// validated, which advances until `stall_second`. Another peer has `other_status`.
 fn find_second_after_proved_download(
+    kind: PeerKind,
     is_ready: bool,
     other_status: SyncStatus,
     stall_second: u64,
 ) -> Option<u64> {
-    let mut node = Simulation::with_downloading_peer(PeerKind::Inbound, 0, other_status);
+    let mut node = Simulation::with_downloading_peer(kind, 0, other_status);
     node.state.is_ready = is_ready;
+    let key = node.state.peers[0].listed_key;
     let (chain, start_time) = (create_chain(CLAIMED_WORK, true), node.now + Duration::from_secs(1));
     (0..3600).find(|seconds| {
         let advance_time = Some(start_time + Duration::from_secs(stall_second.min(*seconds)));
-        node.step(Some(ChainEvent::PeerDownloading { chain, block_count: 10, advance_time })).is_none()
+        node.step(Some(ChainEvent::PeerDownloading { chain, block_count: 10, advance_time, key })).is_none()
             || node.permits_mining()
     })
 }
 
 #[test]
 fn starting_miner_mines_once_the_download_of_its_peers_has_stalled() {
-    assert_eq!(find_second_after_proved_download(false, SyncStatus::Behind, 0), Some(MINING_DELAY.as_secs()));
+    assert_eq!(
+        find_second_after_proved_download(PeerKind::Listed, false, SyncStatus::Behind, 0),
+        Some(MINING_DELAY.as_secs())
+    );
 }
 
 #[test]
 fn miner_stops_while_one_peer_catches_up_with_another_chain_and_one_supports_its_tip() {
     let expected_second = 1000 + MINING_DELAY.as_secs();
-    assert_eq!(find_second_after_proved_download(true, SyncStatus::Ready, 1000), Some(expected_second));
+    assert_eq!(
+        find_second_after_proved_download(PeerKind::Listed, true, SyncStatus::Ready, 1000),
+        Some(expected_second)
+    );
 }
 
 #[test]
 fn false_progress_of_a_peer_stops_a_miner_for_one_delay_per_block() {
     let expected_second = 11 * MINING_DELAY.as_secs() - 1;
-    assert_eq!(find_second_after_proved_download(true, SyncStatus::Ready, u64::MAX), Some(expected_second));
+    assert_eq!(
+        find_second_after_proved_download(PeerKind::Listed, true, SyncStatus::Ready, u64::MAX),
+        Some(expected_second)
+    );
+}
+
+#[test]
+fn false_progress_of_an_unlisted_peer_stops_a_miner_for_one_proof_timeout() {
+    let second = find_second_after_proved_download(PeerKind::Inbound, true, SyncStatus::Ready, u64::MAX);
+    assert_eq!(second, Some(PROOF_SECONDS));
+}
+
+/// An honest peer sends the same reports as the one above.
+#[test]
+#[should_panic(expected = "N50: ")]
+fn miner_stops_for_the_whole_download_of_an_unlisted_peer() {
+    let second = find_second_after_proved_download(PeerKind::Inbound, true, SyncStatus::Ready, 1000);
+    assert_eq!(second, Some(1000 + MINING_DELAY.as_secs()), "N50: the miner continues during the download");
 }
 
 /// A report without headers is unproved, so it must not replace the supporter that a starting miner needs.
@@ -755,6 +780,30 @@ fn restored_miner_needs_every_voter() {
         let mut node = Simulation::with_known_peers(7, true, true);
         node.decision.known_peers.is_restored = true;
         node.start_peers(0..heard_count, TIP_WORK, SyncStatus::Ready);
+        assert_eq!(node.find_ready_second(), expected);
+    }
+}
+
+#[test]
+fn restored_miner_awaits_a_replica_that_is_catching_up() {
+    for (status, expected) in [(SyncStatus::Behind, None), (SyncStatus::Settled, Some(LISTENING_SECONDS))] {
+        let (mut node, mut peers) = (Simulation::with_known_peers(0, true, true), create_addresses(0..2));
+        peers.extend([1, 2].map(|port| PeerAddress::new(OWN_KEY, ([127, 0, 0, 1], port).into())));
+        node.decision.known_peers.replace_peers([peers, Vec::new(), Vec::new()], OWN_KEY, true);
+        node.decision.known_peers.is_restored = true;
+        node.start_peers(0..2, TIP_WORK, SyncStatus::Settled);
+        node.polled_peers.insert(OWN_KEY.0[0], create_peer(PeerKind::Listed, OWN_KEY.0[0], TIP_WORK, status));
+        assert_eq!(node.find_ready_second(), expected);
+    }
+}
+
+#[test]
+fn only_a_restored_miner_awaits_a_dead_monitor() {
+    for (is_restored, expected) in [(true, None), (false, Some(LISTENING_SECONDS))] {
+        let mut node = Simulation::with_known_peers(2, true, true);
+        node.decision.known_peers.add_restore_machines(create_addresses(2..3));
+        node.decision.known_peers.is_restored = is_restored;
+        node.start_peers(0..2, TIP_WORK, SyncStatus::Settled);
         assert_eq!(node.find_ready_second(), expected);
     }
 }

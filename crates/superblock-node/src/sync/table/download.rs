@@ -348,6 +348,7 @@ impl Download {
     fn share_headers(&self, context: &mut Context, parent: (u64, Hash), blocks: &[Block]) {
         let Some(last_block) = blocks.last().filter(|_| !self.is_repair()) else { return };
         context.actions.push(Action::ShareHeaders(ReleasedHeaders {
+            download_id: self.id,
             parent: parent.max((self.base.height, self.base.hash)),
             headers: blocks.iter().map(|block| block.connected.record.to_compact_header()).collect(),
             last_block: last_block.connected.record.to_reference(),

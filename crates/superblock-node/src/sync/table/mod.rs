@@ -417,6 +417,10 @@ impl Table {
         }
     }
 
+    pub fn has_download(&self, download_id: DownloadId) -> bool {
+        self.downloads.contains_key(&download_id)
+    }
+
     pub fn begin_repair(&mut self, plan: RepairPlan) -> DownloadId {
         let (id, height) = (self.context.take_id(), plan.ranges.last().map_or(0, |(height, _)| *height));
         let goal = BlockReference { hash: plan.last_hash, height, work: 0 };

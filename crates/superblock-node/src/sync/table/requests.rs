@@ -1,6 +1,6 @@
 //! Sends the requests of one download, and takes their responses.
 
-use superblock_chain::payload::check_payload;
+use superblock_chain::{ChainView, payload::check_payload};
 use tokio::time::Instant;
 
 use super::{
@@ -35,7 +35,7 @@ fn add_summary(request: PeerRequest, has_marker: bool) -> PeerRequest {
 
 impl Download {
     /// Returns the requests that are needed and not awaited, the most urgent first.
-    fn list_open_requests(&self) -> impl Iterator<Item = PeerRequest> {
+    fn list_open_requests(&self, context: &Context) -> impl Iterator<Item = PeerRequest> + use<> {
         let is_for_bodies = |sent: &&SentRequest| matches!(sent.request, PeerRequest::Bodies(_));
         let body_request_count = self.sources.list_awaited_requests().filter(is_for_bodies).count();
         let bodies = self.blocks.list_unrequested_bodies(body_request_count >= PARTIAL_REQUEST_COUNT);
@@ -56,9 +56,16 @@ impl Download {
         // The hashes must arrive before the planned ranges run out, unless those are too few to fill the window.
         let (early_hashes, late_hashes) =
             if self.pacer.window > RESPONSE_LIMIT { (hashes, None) } else { (None, hashes) };
-        [needs_bodies.then_some(PeerRequest::Bodies(bodies)), early_hashes, headers, late_hashes]
-            .into_iter()
-            .flatten()
+        let mut requests =
+            [needs_bodies.then_some(PeerRequest::Bodies(bodies)), early_hashes, headers, late_hashes];
+        // Until a fork is committed, only its headers stop miners. So they precede the bodies, up to a lead of one batch.
+        if !self.is_repair()
+            && self.has_uncommittable_progress(context)
+            && self.headers.validated_tip.height <= context.view.tip_height() + BATCH_LENGTH
+        {
+            requests.rotate_left(1);
+        }
+        requests.into_iter().flatten()
     }
 
     /// Abandons all requests after a stall, or those of a much slower source, and fills the window.
@@ -107,7 +114,7 @@ impl Download {
                 ))
             };
             let Some((peer_id, request, expected_byte_count)) =
-                self.list_open_requests().find_map(choose_source)
+                self.list_open_requests(context).find_map(choose_source)
             else {
                 return;
             };

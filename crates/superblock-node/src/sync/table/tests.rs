@@ -105,6 +105,28 @@ fn bytes_beyond_the_size_of_a_response_are_no_progress() {
 }
 
 #[test]
+fn new_headers_of_an_uncommitted_fork_precede_its_bodies() {
+    let (genesis, directory) = (create_genesis(400), tempfile::tempdir().unwrap());
+    let (old_chain, fork) =
+        (mine_blocks(&genesis, 200, 0), mine_blocks(&genesis, 206, MAXIMUM_PAYLOAD_BYTES));
+    let store = superblock_store::Store::open(&directory, genesis.consensus()).unwrap();
+    let view = store.commit(0, superblock_testkit::branch::read_blocks(&old_chain, 0).unwrap()).unwrap();
+    let mut fixture = Fixture::new(&genesis);
+    fixture.table.set_environment(view, fixture.table.context.now, u64::MAX);
+    fixture.connect_peer(1, true, &fork);
+    let is_for_bodies = |(_, request): &(RequestTag, PeerRequest)| matches!(request, PeerRequest::Bodies(_));
+    while !fixture.requests.iter().any(is_for_bodies) {
+        assert!(!fixture.requests.is_empty(), "the download has ended before its first body");
+        fixture.answer_requests(|_| Some(&fork));
+    }
+    let chain = mine_blocks(&fork, 100, 0);
+    fixture.table.record_announcement(1, Announcement::read(&chain, SyncStatus::Ready).unwrap());
+    fixture.answer_requests(|_| Some(&chain));
+    let (_, request) = fixture.requests.iter().find(|(tag, _)| tag.download_id.is_some()).unwrap();
+    assert!(matches!(request, PeerRequest::Headers(range) if range.last_height == 306), "{request:?}");
+}
+
+#[test]
 fn slow_disk_bounds_the_memory_of_a_download() {
     let genesis = create_genesis(200_000);
     for chain in [mine_blocks(&genesis, 400, MAXIMUM_PAYLOAD_BYTES), mine_blocks(&genesis, 200_000, 0)] {
