@@ -83,6 +83,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [t89-failed-udp-made-heavier-peer-late](t89-failed-udp-made-heavier-peer-late.md) | T89: a phone whose UDP failed took a heavier marked peer for late |
 | [t100-heard-machines-are-forgotten](t100-heard-machines-are-forgotten.md) | T100, T101: a call forgot a heavier machine that it had heard |
 | [t102-entry-answers-for-earlier-tip](t102-entry-answers-for-earlier-tip.md) | T102: a confirmation ignored an entry machine that had left the verified tip |
+| [t104-outage-during-a-sync](t104-outage-during-a-sync.md) | T104, W140: an outage during a sync (open) |
 | [w1-failed-send-mined](w1-failed-send-mined.md) | W1: a send that failed with an error was mined |
 | [w2-frozen-stable-send](w2-frozen-stable-send.md) | W2: a killed sync froze a stable send |
 | [w3-unsaved-statuses](w3-unsaved-statuses.md) | W3: an orphaned send stayed confirmed while the state could not be saved |
