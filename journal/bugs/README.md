@@ -169,6 +169,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w107-websocket-wins-after-outage](w107-websocket-wins-after-outage.md) | W107, W110: after an outage, a WebSocket entry replaced reachable peers |
 | [w108-idle-after-outage](w108-idle-after-outage.md) | W108 (open): a sync sends nothing after an outage that follows its first reply |
 | [w109-lookup-after-restart](w109-lookup-after-restart.md) | W109: a heard entry was late during its lookup after a restart |
+| [w111-superseded-list-from-entry](w111-superseded-list-from-entry.md) | W111: a WebSocket wallet took a superseded list although an entry had named the newer one |
 | [w120-large-state-in-chromium](w120-large-state-in-chromium.md) | W120: in Chromium, a state of over 64 KiB was unreadable |
 | [n1-unflushed-segments](n1-unflushed-segments.md) | N1: a copied data directory was never flushed |
 | [n2-mutual-repair](n2-mutual-repair.md) | N2: damaged nodes could not repair each other |

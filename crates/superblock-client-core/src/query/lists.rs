@@ -37,7 +37,7 @@ pub enum ListTrigger<'a> {
     /// An entry has named one before the draw. The given machines are asked for their versions, for the given time, as
     /// the drawn peers would be.
     Hello(ListSource, Vec<Endpoint>, Duration),
-    /// A majority of the monitors has one.
+    /// A majority of the monitors has one, or these WebSocket entries if no peer can be asked.
     Attestations(&'a [ListSource]),
     /// A sync with these peers, and this entry, has verified a tip.
     VerifiedSync(&'a [PeerReport], Option<Endpoint>),
@@ -322,15 +322,22 @@ impl QueryHandler for ListUpdate<'_> {
         Allowance::PeerList
     }
 
-    /// The entries must deliver a version that most of the answers do not exceed.
+    /// The entries must deliver a version that most of the answers do not exceed. One that has named a higher version is awaited for that.
     fn replace_peers(&mut self, entries: &[Endpoint]) {
         let fallback = self.requirement.minimum_version * u64::from(!self.accepts_any_version);
-        let named_version = self.sources.first().map(|(_, version)| *version);
+        let sources = std::mem::take(&mut self.sources);
+        let named_version = sources.iter().map(|(_, version)| *version).min();
         let version = self.find_median_version().or(named_version).unwrap_or(fallback);
-        (self.answers, self.sources, self.next_machines, self.awaited_versions) = Default::default();
+        let select_version = |entry: &Endpoint| {
+            sources
+                .iter()
+                .filter(|(own, _)| own == entry)
+                .fold(version, |highest, (_, own)| highest.max(*own))
+        };
+        (self.answers, self.next_machines, self.awaited_versions) = Default::default();
         (self.step, self.timeout) = (Step::List, SHORT_QUERY_TIMEOUT);
         (self.is_sequential, self.remembers_failures) = (true, false);
-        self.add_sources(entries.iter().map(|entry| (*entry, version)));
+        self.add_sources(entries.iter().map(|entry| (*entry, select_version(entry))));
     }
 
     fn handle_answer(&mut self, exchanges: &mut Exchanges, Answer { peer, response, .. }: Answer) {

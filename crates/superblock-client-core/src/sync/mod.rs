@@ -325,7 +325,9 @@ impl SyncMachine {
             match self.dispatcher.prepare_draw(&mut self.state) {
                 Preparation::Wait => return None,
                 Preparation::Draw => self.is_draw_pending = false,
-                Preparation::NewerList(version, sources) => return self.request_list(version, sources),
+                Preparation::NewerList(version, sources) => {
+                    return self.request_list(sources.into_iter().map(|source| (source, version)).collect());
+                }
             }
         }
         self.state.verifier.expire_requests();
@@ -335,21 +337,20 @@ impl SyncMachine {
         }
         let result = self.plan.result.take();
         if result.is_none() {
-            if let Some((version, source)) = self.dispatcher.find_relayed_list(&self.state) {
-                return self.request_list(version, vec![source]);
+            if let Some(sources) = self.dispatcher.find_relayed_list(&self.state) {
+                return self.request_list(sources);
             }
             self.dispatcher.send_requests(&mut self.state, &self.plan);
         }
         result
     }
 
-    /// Ends the sync, so that the call fetches the list with `version` from `sources` and starts again.
+    /// Ends the sync, so that the call fetches the list from `sources`, each with its version, and starts again.
     fn request_list(
         &mut self,
-        version: u64,
-        sources: Vec<Endpoint>,
+        sources: Vec<(Endpoint, u64)>,
     ) -> Option<Result<VerifiedChain, UndecidedReason>> {
-        self.newer_sources = sources.into_iter().map(|source| (source, version)).collect();
+        self.newer_sources = sources;
         Some(Err(UndecidedReason::Deadline))
     }
 

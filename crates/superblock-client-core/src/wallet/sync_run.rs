@@ -157,7 +157,7 @@ impl<P: Platform> Wallet<P> {
         }
         if let sources @ [entry, ..] = machine.list_newer_sources() {
             context.has_requested_list = true;
-            let trigger = if !machine.evidence().is_attested() {
+            let trigger = if !machine.evidence().is_attested() && outcome.query_entries.is_empty() {
                 let peers = (0..candidates.peers.len()).take(self.options.sync.peer_count);
                 let machines = peers.map(|peer| Endpoint { peer, replica: 0 }).collect();
                 ListTrigger::Hello(*entry, machines, self.options.sync.claim_timeout.min(timeout / 4))

@@ -220,6 +220,35 @@ async fn sync_leaves_a_faulty_entry() {
     .await;
 }
 
+/// All nodes of the network file but the entries are retired. The first entry has list 4, which lacks the second. That one names
+/// `named_version`, and has list 5.
+#[tokio::test(start_paused = true)]
+async fn websocket_wallet_takes_the_highest_list_that_an_entry_delivers() {
+    for (named_version, expected_version) in [(5, 5), (1000, 4)].repeat(8) {
+        let mut network =
+            EntryNetwork::new(Layout { path: Path::WebSocket, monitor_count: 3, shares_key: false });
+        let file = &mut network.network.network_file;
+        let list = PeerList { version: 5, peers: file.peers.clone(), roles: file.roles.clone() };
+        let mut superseded_list = PeerList { version: 4, ..list.clone() };
+        superseded_list.roles.entries.truncate(1);
+        let [text, superseded_text] = [list, superseded_list]
+            .map(|list| list.sign(file.genesis_hash(), &create_publisher()).unwrap().to_toml());
+        file.minimum_list_version = 2;
+        for (key_byte, node) in (100..).zip(file.peers.iter_mut().chain(&mut file.roles.monitors)) {
+            let key_pair = KeyPair::from_private_key([key_byte; 32]);
+            (node.key, node.signing_key) = (key_pair.public_key(), Some(key_pair.signing_key()));
+        }
+        let machines = &network.network.peers;
+        machines.iter().for_each(|own| *own.peer_list.lock().unwrap() = (4, Some(superseded_text.clone())));
+        *machines[ENTRY_INDEXES[1]].peer_list.lock().unwrap() = (named_version, Some(text));
+        let report = network.open_client().sync(TIMEOUT).await.unwrap();
+        assert!(
+            report.result.is_ok() && report.list_version == expected_version,
+            "W111: named_version {named_version}: {report:?}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn send_leaves_a_faulty_entry() {
     check_faults(async |network, client, fault| {

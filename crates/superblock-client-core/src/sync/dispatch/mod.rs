@@ -187,22 +187,22 @@ impl Dispatcher {
         Preparation::Draw
     }
 
-    /// Returns a newer list's version and an entry that has named one, once a sync that reaches no peer has had half a window
-    /// for the relayed claims. Its nodes may all be retired. The entry must deliver a version that most of those claims do not exceed.
-    pub(super) fn find_relayed_list(&mut self, state: &SyncState) -> Option<(u64, Endpoint)> {
+    /// Returns the entries that have named a newer list, once a sync that reaches no peer has had half a window
+    /// for the relayed claims. Its nodes may all be retired. Each must deliver its own version, and one that most of those claims do not exceed.
+    pub(super) fn find_relayed_list(&mut self, state: &SyncState) -> Option<Vec<(Endpoint, u64)>> {
         let (evidence, draw_time) = (state.evidence(), *self.draw_time.get_or_insert(state.now()));
         let own_version =
             state.list_version.filter(|_| state.reaches_only_websockets() && !evidence.is_attested())?;
-        let machines = state.table.machines().iter();
-        let sources =
-            machines.filter_map(|(source, machine)| Some((machine.greeting?.list_version, *source)));
-        let (version, source) = sources.filter(|(version, _)| *version > own_version).min()?;
         let peers = evidence.list_drawn_peers().filter(|(_, peer)| peer.has_answered());
         let mut versions = Vec::from_iter(peers.map(|(_, peer)| peer.list_version));
         versions.sort_unstable();
         let median = versions.get(versions.len() / 2).copied().unwrap_or(0);
+        let sources = Vec::from_iter(state.table.machines().iter().filter_map(|(source, machine)| {
+            let version = machine.greeting?.list_version;
+            (version > own_version).then_some((*source, version.max(median)))
+        }));
         let due_time = draw_time.saturating_add(evidence.policy().claim_timeout / 2);
-        self.scheduler.is_due(state.verifier.timeouts(), due_time).then_some((version.max(median), source))
+        (!sources.is_empty() && self.scheduler.is_due(state.verifier.timeouts(), due_time)).then_some(sources)
     }
 
     fn seek_entry(&mut self, state: &mut SyncState) -> Admission {
