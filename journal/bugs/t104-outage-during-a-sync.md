@@ -8,4 +8,4 @@ By reading, a sync checks its link only while it sees no load, and the ticket is
 **W140.** Without monitors, with a WebSocket entry and a new list, the first 6 s of a call of 20 s are an outage. All peers then answer, and the sync sends nothing more: 27 of 43 refused with `deadline`.
 It needs the entry, and no monitors. The cause was not found.
 
-**Fix and test.** None yet.
+**Test.** The expected failure `an_outage_after_a_ticket_does_not_hide_a_heavier_down_peer` shows T104. W140 has none yet.

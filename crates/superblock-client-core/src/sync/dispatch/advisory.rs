@@ -13,6 +13,7 @@ use super::{
     state::{Purpose, SyncState},
 };
 use crate::{
+    entries::WebSocketUse,
     requests::{BUSY_DELAY, Carrier},
     scheduler::{Need, Priority, Scheduler},
     sync::plan::Plan,
@@ -52,7 +53,7 @@ pub(super) struct AdvisoryRequests {
 impl SyncState {
     /// Selects the machines that may be the other side of a partition: *down* and *faulty* peers in the random order of the draw, the
     /// monitors if no relay has reached most of them, and the listed entries that have missed their hellos. A sync
-    /// that cannot reach those asks further WebSocket entries in their place.
+    /// that may have no path to those asks further WebSocket entries.
     pub(super) fn select_advisory_machines(&mut self) {
         let (evidence, is_loaded) = (self.evidence(), self.may_be_loaded());
         let (peer_count, other_count) =
@@ -69,8 +70,10 @@ impl SyncState {
         });
         let mut endpoints = Vec::from_iter(machines.chain(entries.take(other_count)));
         if self.reaches_only_websockets() {
-            let is_partitioned =
-                endpoints.drain(..).any(|endpoint| !self.entries.order.is_listed_entry(endpoint));
+            endpoints.retain(|endpoint| !self.entries.order.is_listed_entry(*endpoint));
+            let is_partitioned = !endpoints.is_empty();
+            // Unless an earlier call has met the firewall too, an outage may have ended just before the WebSocket's connect.
+            endpoints.retain(|_| self.options.websocket_use == WebSocketUse::Fallback);
             endpoints.extend(
                 self.entries
                     .list_unheard_websockets(&self.table)
@@ -298,7 +301,7 @@ impl AdvisoryRequests {
     }
 }
 
-/// Sends `id` over Noise too, if the client's link may drop its datagrams: another request has needed a connection, or `id` `is_round`
+/// Sends `id` over Noise too, if the client's link may drop its datagrams: another request has needed a connection or a WebSocket, or `id` `is_round`
 /// and has made no progress. An answer to the link check's small hello does not show that large ones pass.
 fn add_connection(state: &mut SyncState, scheduler: &mut Scheduler, id: RequestId, is_round: bool) {
     let (entry, timeouts) = (&state.table.entries()[&id], state.verifier.timeouts());
@@ -306,7 +309,9 @@ fn add_connection(state: &mut SyncState, scheduler: &mut Scheduler, id: RequestI
     let delay = if state.may_be_loaded() { BUSY_DELAY } else { REPEAT_DELAY };
     if entry.first_attempt_at.is_none()
         && state.table.get_due_time(timeouts, id).is_none()
-        && (state.table.has_fallback_answer() || (is_round && scheduler.is_due(timeouts, time + delay)))
+        && (state.table.has_fallback_answer()
+            || state.reaches_only_websockets()
+            || (is_round && scheduler.is_due(timeouts, time + delay)))
     {
         state.table.send(&mut state.verifier, id, Carrier::Stream);
     }

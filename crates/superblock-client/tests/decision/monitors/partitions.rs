@@ -267,19 +267,41 @@ fn a_distant_websocket_entry_is_not_late_during_its_upgrade() {
     }
 }
 
-/// After the outage, TCP reaches every node.
+/// After the outage, TCP reaches every node. If the entry's outage ends first, only the WebSocket's connect passes.
 #[test]
 fn a_phone_that_loses_udp_in_an_outage_asks_the_marked_peers_despite_a_websocket_entry() {
     let (entry, load) = (Some(Side::Lighter), Load::Idle);
     let partition = Partition { heavier_peer_count: 2, heavier_monitor_count: Some(0), entry, load };
-    for end in (1000..9000).step_by(500).map(to_duration) {
+    for (end, lead) in
+        (1000..9000).step_by(500).flat_map(|end| [0, 150].map(|lead| (to_duration(end), to_duration(lead))))
+    {
         for (index, mut setup) in partition.set_up_syncs(&HONEST, &LIGHTER).into_iter().enumerate() {
             (setup.websocket_count, setup.blocks_udp, setup.options.has_used_datagrams) = (1, true, true);
             setup.entries[0].connect_delay = setup.entries[0].round_trip;
-            let nodes = setup.peers.iter_mut().chain(&mut setup.entries);
-            nodes.for_each(|node| node.partitions.push(Duration::ZERO..end));
+            setup.peers.iter_mut().for_each(|node| node.partitions.push(Duration::ZERO..end));
+            setup.entries[0].partitions.push(Duration::ZERO..end - lead);
             let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
-            assert_eq!(result, Ok(HONEST.tip()), "W107: client {index}, outage until {end:?}");
+            assert_eq!(result, Ok(HONEST.tip()), "W107: client {index}, outage until {end:?}, lead {lead:?}");
+        }
+    }
+}
+
+/// Only the heavier peer has a queue. The phone is offline for 4 s.
+#[test]
+#[should_panic(expected = "T104")]
+fn an_outage_after_a_ticket_does_not_hide_a_heavier_down_peer() {
+    let (entry, load) = (Some(Side::Lighter), Load::Idle);
+    let partition = Partition { heavier_peer_count: 1, heavier_monitor_count: Some(0), entry, load };
+    let heavier = build_node(&HONEST, Side::Heavier, Load::Queued(1));
+    for mut setup in partition.set_up_syncs(&HONEST, &LIGHTER) {
+        setup.peers[LIST_LENGTH - 1] = SimulatedPeer { round_trip: to_duration(280), ..heavier.clone() };
+        assert_eq!(setup.run_sync().outcome.result.map(|chain| chain.tip()), Ok(HONEST.tip()), "no outage");
+        for start in (700..3000).step_by(100).map(to_duration) {
+            let mut setup = setup.clone();
+            let nodes = setup.peers.iter_mut().chain(&mut setup.entries);
+            nodes.for_each(|node| node.partitions.push(start..start + to_duration(4000)));
+            let result = setup.run_sync().outcome.result.map(|chain| chain.tip());
+            assert_ne!(result, Ok(LIGHTER.tip()), "T104: outage from {start:?}");
         }
     }
 }
