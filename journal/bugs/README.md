@@ -160,6 +160,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w95-entries-delay-or-divert-polls](w95-entries-delay-or-divert-polls.md) | W95, W96: dead entries delayed a follower, and a stale machine sent its polls to the peers |
 | [w125-state-error-and-notice-for-one-send](w125-state-error-and-notice-for-one-send.md) | W125: a cancelled first attempt both permits another payment and asks for its repeat |
 | [w126-restore-withdraws-resumed-send](w126-restore-withdraws-resumed-send.md) | W126: a restored state withdraws a resumed send again (open) |
+| [w141-corrupt-state-ignores-lock-file](w141-corrupt-state-ignores-lock-file.md) | W141: a corrupt state of 0.4.0 lost the withdrawals in its lock file |
 | [w127-websocket-send-stays-pending](w127-websocket-send-stays-pending.md) | W127: a WebSocket wallet shows a lost send as pending |
 | [w97-lock-file-revives-withdrawal](w97-lock-file-revives-withdrawal.md) | W97: the lock file of 0.4.0 revives a resumed withdrawal (partly open) |
 | [w101-websocket-wallet-verifies-lighter-side](w101-websocket-wallet-verifies-lighter-side.md) | W101, W104: a WebSocket hid the heavier side of a partition |

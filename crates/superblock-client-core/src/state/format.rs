@@ -87,7 +87,7 @@ pub(super) fn decode_index(bytes: &[u8], consensus: &Consensus) -> Option<Sends>
 }
 
 /// Returns the newest send and the withdrawals that the lock file of release 0.4.0 records, if `state_bytes` are missing
-/// or are an earlier write of that release.
+/// or corrupt, or are an earlier write of that release.
 ///
 /// `lock_bytes` are a tag, two stamps that begin with the end of the last written states, the send's id, and the withdrawn ids.
 pub(super) fn decode_lock_file(lock_bytes: &[u8], state_bytes: Option<&[u8]>) -> Option<Sends> {
@@ -97,7 +97,7 @@ pub(super) fn decode_lock_file(lock_bytes: &[u8], state_bytes: Option<&[u8]>) ->
         bytes.get(MAGIC.len()) == Some(&4) && stamps.iter().all(|stamp| !bytes.ends_with(&stamp[..8]))
     };
     let send_id = Some(Hash(*send_id)).filter(|id| *id != Hash::ZERO);
-    state_bytes.is_none_or(is_restored).then(|| Sends {
+    state_bytes.filter(|bytes| unwrap_body(MAGIC, bytes).is_some()).is_none_or(is_restored).then(|| Sends {
         entries: send_id.into_iter().map(|id| StoredSend::new(id, Vec::new())).collect(),
         withdrawn_ids: withdrawn_ids.iter().copied().map(Hash).collect(),
         ..Sends::default()

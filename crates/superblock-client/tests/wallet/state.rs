@@ -104,6 +104,21 @@ async fn lock_file_of_version_4_reveals_a_restore_and_keeps_its_withdrawal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lock_file_of_version_4_keeps_the_withdrawal_of_a_corrupt_state() {
+    let mut flipped_bytes = VERSION_4.to_vec();
+    flipped_bytes[20] ^= 1;
+    for state_bytes in [Vec::new(), flipped_bytes] {
+        let network = TestNetwork::new(1);
+        let path = network.get_state_path();
+        fs::write(&path, state_bytes).unwrap();
+        let mut lock_bytes = [&[2][..], &[0; 96], &compute_transaction_id(b"pending").0].concat();
+        lock_bytes[1..9].copy_from_slice(VERSION_4.last_chunk::<8>().unwrap());
+        fs::write(path.with_added_extension("lock"), lock_bytes).unwrap();
+        assert!(network.open_client().send(b"pending", Duration::ZERO).await.unwrap().is_withdrawn, "W141");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lock_file_of_version_4_revives_no_withdrawal_of_a_resumed_send() {
     let network = TestNetwork::new(1);
     let path = network.get_state_path();
