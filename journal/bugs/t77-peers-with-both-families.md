@@ -14,7 +14,7 @@ An IPv4 address also needs a complete answer for `ipv4only.arpa` that has no NAT
 | Remove the address from the candidates | A relayed claim suffices for a peer with one machine, and could come from the removed one. |
 | Ignore the IPv4 address after a failed query too | Behind NAT64, a failed lookup would then hide the honest machine, as in [T71](t71-partial-lookup.md). |
 
-**Why it was undone.** A machine whose family gained its first route after the decision was not asked. Another tester gave a phone its IPv4 route 5 s late, while the heavier peer's IPv6 address was dead:
+**Why it was undone.** A machine whose family gained its first route after the decision was not asked. Another model gave a phone its IPv4 route 5 s late, while the heavier peer's IPv6 address was dead:
 4 of 4 syncs verified the lighter chain, and refused without the change. A substitute that counts only if it answers is untried.
 
 A phone with a download and a dead peer refused even with the change (T78). Its inputs are those of the flood in [T72](t72-flooded-link.md), because the interfaces' counters show neither the sender nor the queue.

@@ -7,7 +7,7 @@ Found by a model that tested the wallet and wrote none of it.
 **Cause.** A withdrawal in the state explained the send in the index, although the index had counted more removals. An open client's old snapshot did the same after a deletion.
 
 **Attempt, undone.** In b82e26fe, a state with fewer removals than the index dropped the withdrawals that the index had as sends. That count is global, so the resumption of any other send erased a real withdrawal.
-Another tester had a withdrawn send mined in three ways, one of them by a plain sync without a notice. The old fault is visible as `is_withdrawn` and transmits nothing, so it is the smaller one.
+Another model had a withdrawn send mined in three ways, one of them by a plain sync without a notice. The old fault is visible as `is_withdrawn` and transmits nothing, so it is the smaller one.
 
 **Untried.** The index could list its removals by id. That still loses a later withdrawal by a writer without an index, such as 0.5.0 or a worker.
 
