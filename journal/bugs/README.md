@@ -330,6 +330,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [p108-unready-peer-in-unattested-sync](p108-unready-peer-in-unattested-sync.md) | P108: an unattested sync verified although a drawn peer was catching up |
 | [repeated-and-stale-sends-in-results](repeated-and-stale-sends-in-results.md) | Repeated and stale sends in results, and two faults of the state file |
 | [flaky-unattested-partition](flaky-unattested-partition.md) | A partition's test required a check that its syncs do not need |
+| [flaky-fourth-step-of-hellos](flaky-fourth-step-of-hellos.md) | A test's table of limits lacked the fourth step of hellos |
 | [flaky-unrecorded-claim-of-a-new-peer](flaky-unrecorded-claim-of-a-new-peer.md) | The load's recorder missed the relayed claim of a newly listed peer |
 | [l15-missing-monitor](l15-missing-monitor.md) | L15: a missing monitor doubled a sync's bytes, and moved downloads to the peers |
 | [l50-reorg-after-hello](l50-reorg-after-hello.md) | L50: a reorg after the entry's hello reply cost two round trips |

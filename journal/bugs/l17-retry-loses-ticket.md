@@ -14,3 +14,5 @@ A lookup uses at most 8 addresses, so that machine replaces one of an entry's if
 **Test.** `retry_returns_its_ticket_to_the_same_machine_of_an_entry_name`.
 
 **Limit.** A key that is listed by a name and by further addresses is not renumbered.
+
+**What remains.** The ticket's machine replaces the last address of a lookup that lacks it, also if that is the only one. In a test, 0 of 10 retries then asked the live machine. A replacement only in a full lookup is untried.

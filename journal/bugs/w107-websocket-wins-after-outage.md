@@ -14,3 +14,5 @@ That left 3 lighter tips in 79 syncs, probably because the outage ended between 
 **Cost and limit.** While peers are marked, the first sync behind a firewall makes a connect to each one that it asks, and waits 0.4 s for them. A call that hears nothing makes one more connect with each hello by WebSocket. For a send, the entry still replaces the peers if the WebSocket answers before that one machine. After a short outage, 1 of 171 sends had only one acceptance.
 
 **Tests.** `a_phone_that_loses_udp_in_an_outage_asks_the_marked_peers_despite_a_websocket_entry` and `send_reaches_the_peers_after_an_outage_of_tcp`.
+
+**What remains of W110.** With 15% packet loss after an outage of TCP, 5 of 172 sends still went only to the entry, against 0 of 195 before the fallback. All were mined.

@@ -60,8 +60,9 @@ async fn dead_replica_costs_one_hedge_and_a_key_counts_once() {
             [PeerOutcome::Agreed; 8]
         );
         assert!(report.peers.iter().all(|peer| peer.peer.port > 4), "{report:?}");
-        // The pauses between silent hellos double, and the third step sends two.
-        let hello_duration = [1, 7, 19, 19, 43][(count_hellos() - earlier_count - 1) as usize] * ROUND_TRIP;
+        // The pauses between silent hellos double, and the third step sends two, and the fourth three.
+        let hello_duration =
+            [1, 7, 19, 19, 43, 43, 43][(count_hellos() - earlier_count - 1) as usize] * ROUND_TRIP;
         assert!(report.elapsed <= hello_duration + 6 * ROUND_TRIP, "{:?}", report.elapsed);
     }
     network.assert_default_syncs_are_safe(0).await;
