@@ -161,6 +161,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [w125-state-error-and-notice-for-one-send](w125-state-error-and-notice-for-one-send.md) | W125: a cancelled first attempt both permits another payment and asks for its repeat |
 | [w126-restore-withdraws-resumed-send](w126-restore-withdraws-resumed-send.md) | W126: a restored state withdraws a resumed send again (open) |
 | [w141-corrupt-state-ignores-lock-file](w141-corrupt-state-ignores-lock-file.md) | W141: a corrupt state of 0.4.0 lost the withdrawals in its lock file |
+| [w142-websocket-sync-misses-new-block](w142-websocket-sync-misses-new-block.md) | W142: a WebSocket sync refused if the monitors were one block ahead of its claims |
 | [w127-websocket-send-stays-pending](w127-websocket-send-stays-pending.md) | W127: a WebSocket wallet shows a lost send as pending |
 | [w97-lock-file-revives-withdrawal](w97-lock-file-revives-withdrawal.md) | W97: the lock file of 0.4.0 revives a resumed withdrawal (partly open) |
 | [w101-websocket-wallet-verifies-lighter-side](w101-websocket-wallet-verifies-lighter-side.md) | W101, W104: a WebSocket hid the heavier side of a partition |
@@ -330,6 +331,7 @@ Each entry records one bug: its trigger, its cause and its fix. The open ones ar
 | [p108-unready-peer-in-unattested-sync](p108-unready-peer-in-unattested-sync.md) | P108: an unattested sync verified although a drawn peer was catching up |
 | [repeated-and-stale-sends-in-results](repeated-and-stale-sends-in-results.md) | Repeated and stale sends in results, and two faults of the state file |
 | [flaky-unattested-partition](flaky-unattested-partition.md) | A partition's test required a check that its syncs do not need |
+| [flaky-dead-marked-peer](flaky-dead-marked-peer.md) | The checker required a whole window for a dead peer that was not drawn |
 | [flaky-fourth-step-of-hellos](flaky-fourth-step-of-hellos.md) | A test's table of limits lacked the fourth step of hellos |
 | [flaky-unrecorded-claim-of-a-new-peer](flaky-unrecorded-claim-of-a-new-peer.md) | The load's recorder missed the relayed claim of a newly listed peer |
 | [l15-missing-monitor](l15-missing-monitor.md) | L15: a missing monitor doubled a sync's bytes, and moved downloads to the peers |

@@ -123,6 +123,15 @@ impl Evidence {
             || self.find_clock_step(node, period).is_some()
     }
 
+    /// Returns whether `node` had been killed before `time_us`, and had logged no start since.
+    pub(super) fn is_killed(&self, node: &PublicKey, time_us: u64) -> bool {
+        let mut starts =
+            self.list_states_until(node, time_us).iter().filter(|state| state.event == NodeChange::Started);
+        let start_us = starts.next_back().map_or(0, |state| state.time_us);
+        self.list_faults(node)
+            .any(|fault| fault.action == "kill" && (start_us..time_us).contains(&fault.time_us))
+    }
+
     /// Returns the last state that `node` logged before `time_us`.
     pub(super) fn find_state(&self, node: &PublicKey, time_us: u64) -> Option<&NodeRecord> {
         self.nodes.get(node)?.iter().rfind(|record| record.time_us < time_us)

@@ -184,8 +184,12 @@ impl SyncChecker<'_> {
         // A damaged node can answer in time that it no longer serves its claim.
         let is_timely = contact.map_or(!sync.contacts.is_empty(), |contact| is_timely(contact, sync.end_us))
             && (claims.is_empty() || !self.evidence.is_damaged(node, period));
-        let unheard_state =
-            claims.is_empty().then(|| self.evidence.find_lightest_state(node, period)).flatten();
+        // Only a drawn peer gets a whole window. A marked one that is dead cannot show its tip before its shorter deadline.
+        let is_dead_and_undrawn = outcome.is_none()
+            && contact.is_some_and(|contact| self.evidence.is_killed(node, contact.asked_us));
+        let unheard_state = (claims.is_empty() && !is_dead_and_undrawn)
+            .then(|| self.evidence.find_lightest_state(node, period))
+            .flatten();
         let unheard_tips =
             Vec::from_iter(unheard_state.filter(|(_, is_ready)| is_binding(*is_ready)).map(|(tip, _)| tip));
         // Blocks from the future add no work that a client must respect.

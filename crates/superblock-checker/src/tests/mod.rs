@@ -250,6 +250,35 @@ fn catches_a_lighter_tip() {
 }
 
 #[test]
+fn unheard_peer_needs_its_window_unless_it_is_undrawn_and_dead() {
+    // The time of the kill, that of the next start, and whether the peer is drawn. It is asked at 200 us.
+    for (kill_us, start_us, is_drawn, is_violated) in [
+        (150, None, false, false),
+        (150, Some(250), false, false),
+        (150, None, true, true),
+        (150, Some(180), false, true),
+        (250, None, false, true),
+    ] {
+        let mut run = Run::new();
+        run.adopt_fork();
+        run.sync.stored_tip = None;
+        run.sync.contacts = vec![create_contact(1, &[], 0), create_contact(2, &[2], 0)];
+        run.sync.peers.retain(|record| record.peer == 2 || (record.peer == 1 && is_drawn));
+        run.sync.peers.iter_mut().filter(|record| record.peer == 1).for_each(|record| {
+            (record.outcome, record.replies) = (PeerOutcome::Silent, Vec::new());
+        });
+        let kill =
+            FaultRecord { time_us: kill_us, action: "kill".to_owned(), nodes: vec![NODES[1]], heights: None };
+        run.other_records.push(Record::Fault(kill));
+        let (node, event, tip) = (NODES[1], NodeChange::Started, run.new.tip());
+        run.nodes.extend(start_us.map(|time_us| NodeRecord { time_us, node, event, tip, is_ready: false }));
+        let report = run.check().unwrap();
+        let has_violation = report.promises.0[&NoLighterTip].violation_count > 0;
+        assert_eq!(has_violation, is_violated, "{kill_us}, {start_us:?}, {is_drawn}: {report}");
+    }
+}
+
+#[test]
 fn catches_a_fork_that_lies_about_its_work() {
     let adopt_inflated_fork = |run: &mut Run| {
         run.adopt_fork();

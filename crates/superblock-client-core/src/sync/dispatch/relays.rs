@@ -66,7 +66,7 @@ pub(super) struct Relays {
     failed_ids: Vec<RequestId>,
 }
 
-/// A relay cannot ask one particular machine, and its claims have no known tips.
+/// A relay cannot ask one particular machine, and its claims have no known tips. By WebSocket it is still the only way to a peer's new block.
 fn is_relayable(state: &SyncState, plan: &Plan, id: RequestId) -> bool {
     let Some((endpoint, purpose)) = state.get_request(id) else { return false };
     let (index, peer) = (PeerIndex(endpoint.peer), &state.evidence().nodes()[endpoint.peer]);
@@ -74,7 +74,8 @@ fn is_relayable(state: &SyncState, plan: &Plan, id: RequestId) -> bool {
         && state.evidence().list_drawn_peers().any(|(drawn, _)| drawn == index)
         && match purpose {
             Purpose::Claim(ClaimKind::Refresh) => {
-                peer.windows.len() == 1 && !plan.known_tip_peers.contains(&index)
+                peer.windows.len() == 1
+                    && (state.reaches_only_websockets() || !plan.known_tip_peers.contains(&index))
             }
             _ => !peer.has_answered() && endpoint.replica == 0,
         }

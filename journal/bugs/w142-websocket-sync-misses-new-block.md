@@ -1,0 +1,12 @@
+# W142: a WebSocket sync refused if the monitors were one block ahead of its claims
+
+Found by CI, in "entries that serve the fork cause no wrong tip, with or without monitors".
+
+**Symptom.** With a block each second, about half of that test's runs ended in `below_attested_work` after 12 s. Before the WebSocket's fallback was rebuilt, 0 of 8 did.
+
+**Cause.** Below the monitors' floor, a sync asks the winner's claimants again. That request was never relayed, because a relayed claim has no known tips, so a WebSocket wallet could not send it.
+Which change made the attestations newer than the claims in this test was not traced.
+
+**Fix.** A sync that reaches only WebSockets relays that request too. The verifier still decides whether a claim lacks known tips.
+
+**Test.** That test is unchanged. It failed 12 of 21 runs without the fix, and 0 of 32 with it.
