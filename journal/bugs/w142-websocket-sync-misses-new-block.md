@@ -8,5 +8,8 @@ Found by CI, in "entries that serve the fork cause no wrong tip, with or without
 Which change made the attestations newer than the claims in this test was not traced.
 
 **Fix.** A sync that reaches only WebSockets relays that request too. The verifier still decides whether a claim lacks known tips.
+That includes the requests for known tips, which no test covers.
 
-**Test.** That test is unchanged. It failed 12 of 21 runs without the fix, and 0 of 32 with it.
+**What may remain.** By reading, one entry relays that request only once, so a block that reaches the peers after it still causes the refusal.
+
+**Test.** That test is unchanged. It failed 13 of 24 runs without the fix, and 0 of 32 with it.

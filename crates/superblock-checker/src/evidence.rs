@@ -123,13 +123,19 @@ impl Evidence {
             || self.find_clock_step(node, period).is_some()
     }
 
-    /// Returns whether `node` had been killed before `time_us`, and had logged no start since.
+    /// Returns whether a kill of `node` had taken effect by `time_us`, and it had logged no start since.
     pub(super) fn is_killed(&self, node: &PublicKey, time_us: u64) -> bool {
         let mut starts =
             self.list_states_until(node, time_us).iter().filter(|state| state.event == NodeChange::Started);
-        let start_us = starts.next_back().map_or(0, |state| state.time_us);
-        self.list_faults(node)
-            .any(|fault| fault.action == "kill" && (start_us..time_us).contains(&fault.time_us))
+        let times_us =
+            starts.next_back().map_or(0, |state| state.time_us)..time_us.saturating_sub(INJECTION_DELAY_US);
+        self.list_faults(node).any(|fault| fault.action == "kill" && times_us.contains(&fault.time_us))
+    }
+
+    /// Returns the number of monitors that had logged a mark of `peer` by `time_us`.
+    pub(super) fn count_marking_monitors(&self, peer: &PublicKey, time_us: u64) -> usize {
+        let marks = self.marks.iter().filter(|mark| mark.peer == *peer && mark.time_us <= time_us);
+        std::collections::BTreeSet::from_iter(marks.map(|mark| mark.node)).len()
     }
 
     /// Returns the last state that `node` logged before `time_us`.

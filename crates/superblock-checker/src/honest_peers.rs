@@ -1,7 +1,7 @@
 //! Checks a recorded adoption against the honest peers that the client asked.
 //!
 //! The [`ContactRecord`]s, the injected faults and the nodes' logs decide which promise each
-//! peer has. The client's opinion of an honest peer is never read.
+//! peer has. The client's report of an honest peer can only add a duty.
 
 use std::time::Duration;
 
@@ -184,9 +184,14 @@ impl SyncChecker<'_> {
         // A damaged node can answer in time that it no longer serves its claim.
         let is_timely = contact.map_or(!sync.contacts.is_empty(), |contact| is_timely(contact, sync.end_us))
             && (claims.is_empty() || !self.evidence.is_damaged(node, period));
-        // Only a drawn peer gets a whole window. A marked one that is dead cannot show its tip before its shorter deadline.
+        // A sync need not draw a peer that most monitors have marked, and asks it with a shorter deadline, which a dead one
+        // misses. The client's report can only add the duty of a drawn peer.
         let is_dead_and_undrawn = outcome.is_none()
-            && contact.is_some_and(|contact| self.evidence.is_killed(node, contact.asked_us));
+            && !sync.lacks_monitors
+            && contact.is_some_and(|contact| {
+                self.evidence.is_killed(node, contact.asked_us)
+                    && 2 * self.evidence.count_marking_monitors(node, contact.asked_us) > load.monitors.len()
+            });
         let unheard_state = (claims.is_empty() && !is_dead_and_undrawn)
             .then(|| self.evidence.find_lightest_state(node, period))
             .flatten();

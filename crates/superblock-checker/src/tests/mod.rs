@@ -250,31 +250,43 @@ fn catches_a_lighter_tip() {
 }
 
 #[test]
-fn unheard_peer_needs_its_window_unless_it_is_undrawn_and_dead() {
-    // The time of the kill, that of the next start, and whether the peer is drawn. It is asked at 200 us.
-    for (kill_us, start_us, is_drawn, is_violated) in [
-        (150, None, false, false),
-        (150, Some(250), false, false),
-        (150, None, true, true),
-        (150, Some(180), false, true),
-        (250, None, false, true),
+fn unheard_peer_needs_its_window_unless_it_is_marked_and_dead() {
+    const ASKED_US: u64 = 1_000_000;
+    // The times of the kill and of the next start, the marks of three monitors, and whether the peer is reported as drawn.
+    for (kill_us, start_us, mark_count, is_drawn, is_violated) in [
+        (1000, None, 2, false, false),
+        (1000, Some(ASKED_US + 50), 2, false, false),
+        (1000, None, 1, false, true),
+        (1000, None, 2, true, true),
+        (1000, Some(ASKED_US - 50), 2, false, true),
+        (ASKED_US - 50, None, 2, false, true),
     ] {
         let mut run = Run::new();
         run.adopt_fork();
-        run.sync.stored_tip = None;
+        (run.sync.stored_tip, run.sync.start_us, run.sync.end_us) = (None, ASKED_US, ASKED_US + 100);
         run.sync.contacts = vec![create_contact(1, &[], 0), create_contact(2, &[2], 0)];
+        run.sync.contacts.iter_mut().for_each(|contact| contact.asked_us = ASKED_US);
         run.sync.peers.retain(|record| record.peer == 2 || (record.peer == 1 && is_drawn));
         run.sync.peers.iter_mut().filter(|record| record.peer == 1).for_each(|record| {
             (record.outcome, record.replies) = (PeerOutcome::Silent, Vec::new());
         });
-        let kill =
-            FaultRecord { time_us: kill_us, action: "kill".to_owned(), nodes: vec![NODES[1]], heights: None };
-        run.other_records.push(Record::Fault(kill));
         let (node, event, tip) = (NODES[1], NodeChange::Started, run.new.tip());
+        let monitors = [101, 102, 103].map(|byte| PublicKey([byte; 32]));
+        for record in &mut run.other_records {
+            if let Record::Load(load) = record {
+                load.monitors = monitors.to_vec();
+            }
+        }
+        let kill =
+            FaultRecord { time_us: kill_us, action: "kill".to_owned(), nodes: vec![node], heights: None };
+        let marks = monitors[..mark_count].iter().map(|monitor| {
+            Record::Mark(MarkRecord { time_us: 2000, node: *monitor, peer: node, is_faulty: false })
+        });
+        run.other_records.extend(marks.chain([Record::Fault(kill)]));
         run.nodes.extend(start_us.map(|time_us| NodeRecord { time_us, node, event, tip, is_ready: false }));
         let report = run.check().unwrap();
         let has_violation = report.promises.0[&NoLighterTip].violation_count > 0;
-        assert_eq!(has_violation, is_violated, "{kill_us}, {start_us:?}, {is_drawn}: {report}");
+        assert_eq!(has_violation, is_violated, "{kill_us}, {start_us:?}, {mark_count}, {is_drawn}: {report}");
     }
 }
 
